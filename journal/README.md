@@ -36,6 +36,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Offsets in the leading set and the status](offset-in-the-selection.md) | current |
 | [Budget ledger](budget-ledger.md) | current |
 | [Requester limits](requester-limits.md) | current |
+| [A standby lease for each requester](standby-leases.md) | current |
 | [Bounding every requester's total in the store](requester-totals.md) | current |
 | [Audit log](audit-log.md) | current |
 | [Sites attest on request](attestation.md) | current |

@@ -74,7 +74,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	}
 	go storeClock.Run(connectionContext)
 	parts.serveForwarded = apiHandler.ServeForwarded
-	parts.limiter = apiHandler.ShareLimiter(parts.delegateAdmission, parts.recallLeases, storeClock.GetTime)
+	parts.limiter = apiHandler.ShareLimiter(parts.newQuotaPeers(), storeClock.GetTime)
 	runtime.Endpoint.WatchContinuity(func() {
 		parts.relay.StartRecovery()
 		returnLeases := apiHandler.ForfeitLeases()

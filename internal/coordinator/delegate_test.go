@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -41,5 +43,36 @@ func TestSilentCoordinatorIsNoDelegate(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestOtherEntriesFindTheStandbyOfAKilledOne(t *testing.T) {
+	for name, layout := range map[string]topology{"direct": {regionCount: 4, sitesPerRegion: sitesPerRegion}, "tier": tieredLayout} {
+		t.Run(name, func(t *testing.T) {
+			runTopology(t, layout, func(t *testing.T, c *cluster) {
+				var entries []*testCoordinator
+				for _, coordinator := range c.coordinators {
+					coordinator.limiter = quota.NewLimiter(c.ctx, c.store, config.RequesterLimits{})
+					if coordinator.limiter.Peers = coordinator.newQuotaPeers(); coordinator.mesh.IsEntry() {
+						entries = append(entries, coordinator)
+					}
+				}
+				home, next := entries[0], entries[1]
+				var requesterNames []string
+				for index := range 20 {
+					requesterNames = append(requesterNames, fmt.Sprint("north/requester-", index))
+					<-home.limiter.RequestLease(requesterNames[index])
+				}
+				time.Sleep(2 * time.Second)
+				home.kill()
+				time.Sleep(200 * time.Millisecond)
+				for _, requesterName := range requesterNames {
+					isOwnStandby := next.limiter.ServeStandby(quota.StandbyRequest{AccountName: requesterName, ProfileKey: "profile"})
+					if !isOwnStandby && !next.callStandby(c.ctx, quota.StandbyRequest{AccountName: requesterName, ProfileKey: "profile"}) {
+						t.Errorf("no standby admitted a profile of %s", requesterName)
+					}
+				}
+			})
+		})
 	}
 }

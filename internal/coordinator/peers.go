@@ -2,13 +2,8 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/coordinator/attestations"
 	"tolvera.example/oncopool/internal/coordinator/followup"
@@ -71,6 +66,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	var request probe.Request
 	var admission wire.AdmitRequest
 	var recall quota.SurrenderRequest
+	var standby quota.StandbyRequest
 	var names []string
 	switch {
 	case kind == wire.KindProbePeers && wire.Unmarshal(payload, &names) == nil:
@@ -79,6 +75,8 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.limiter.TryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindSurrenderLease && s.limiter != nil && wire.Unmarshal(payload, &recall) == nil:
 		return s.limiter.SurrenderLease(recall), nil
+	case kind == wire.KindStandbyLease && s.limiter != nil && wire.Unmarshal(payload, &standby) == nil:
+		return s.limiter.ServeStandby(standby), nil
 	case kind == wire.KindCheckFollowUpWorker && s.checkAPI != nil:
 		return followup.IsSupported() && s.hasNetworkView() && s.checkAPI() == nil && s.checkReady() == nil, nil
 	case kind == wire.KindPollAttestations && wire.Unmarshal(payload, &poll) == nil:
@@ -89,39 +87,4 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.prober.NewReport(request), nil
 	}
 	return nil, fmt.Errorf("unknown or malformed call of kind %d", kind)
-}
-
-// delegateAdmission is a quota.Delegate. It chooses among the connected entries that are not silent by rendezvous hashing.
-func (s *services) delegateAdmission(ctx context.Context, requesterName, profileKey string) (verdict quota.Verdict, err error) {
-	candidates := s.mesh.ListEntries()
-	for {
-		chosen := s.mesh.Name
-		for _, name := range candidates {
-			if xxhash.Sum64String(name+" "+requesterName) > xxhash.Sum64String(chosen+" "+requesterName) {
-				chosen = name
-			}
-		}
-		if chosen == s.mesh.Name {
-			return verdict, errors.New("this coordinator is the requester's delegate")
-		}
-		err = s.mesh.CallUnlessSilent(ctx, chosen, wire.KindAdmitProfile, wire.AdmitRequest{Requester: requesterName, ProfileKey: profileKey}, &verdict)
-		if !errors.Is(err, mesh.ErrSilent) {
-			return verdict, err
-		}
-		candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == chosen })
-	}
-}
-
-// recallLeases is a quota.Recall. A holder whose call fails returns its lease through the store.
-func (s *services) recallLeases(ctx context.Context, request quota.SurrenderRequest, onSurrender func(quota.Surrender)) {
-	var calls sync.WaitGroup
-	for _, name := range s.mesh.ListEntries() {
-		calls.Go(func() {
-			var surrender quota.Surrender
-			if name != s.mesh.Name && s.mesh.Call(ctx, name, wire.KindSurrenderLease, request, &surrender) == nil {
-				onSurrender(surrender)
-			}
-		})
-	}
-	calls.Wait()
 }

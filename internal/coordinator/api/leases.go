@@ -10,8 +10,8 @@ import (
 func (h *Handler) ForfeitLeases() (returnLeases func()) { return h.server.limiter.ForfeitLeases() }
 
 // ShareLimiter connects the limiter to the other coordinators and their clock, and returns it for their calls. Call it before the first request.
-func (h *Handler) ShareLimiter(delegate quota.Delegate, recall quota.Recall, readClock func() time.Time) *quota.Limiter {
-	h.server.limiter.Delegate, h.server.limiter.Recall = delegate, recall
+func (h *Handler) ShareLimiter(peers quota.Peers, readClock func() time.Time) *quota.Limiter {
+	h.server.limiter.Peers = peers
 	h.server.limiter.SetClock(readClock)
 	return h.server.limiter
 }

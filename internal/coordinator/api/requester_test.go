@@ -63,7 +63,7 @@ func TestRefusalDuringARecallPrecedesTheDeadline(t *testing.T) {
 		stopHolder()
 		// The delegate responds, and stays undecided.
 		f.handlers[1] = f.handlers[0]
-		f.handlers[0].(*Handler).ShareLimiter(func(context.Context, string, string) (quota.Verdict, error) { return quota.Verdict{}, nil }, nil, time.Now)
+		f.handlers[0].(*Handler).ShareLimiter(quota.Peers{Delegate: func(context.Context, string, string) (quota.Verdict, error) { return quota.Verdict{}, nil }}, time.Now)
 		startedAt := time.Now()
 		f.expect(http.StatusServiceUnavailable, f.clinician, postQuery, formatQuery("q", "V600E"), "profile count")
 		if elapsed := time.Since(startedAt); elapsed >= client.MaxTimeout {

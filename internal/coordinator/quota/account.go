@@ -28,6 +28,9 @@ type leaseDemand int
 
 const (
 	demandNone leaseDemand = iota
+	demandStandby
+	// demandFailover follows an admission by the standby. From demandRenewal on, the requester is known to stay at this coordinator.
+	demandFailover
 	demandRenewal
 	demandSignIn
 )
@@ -93,6 +96,13 @@ type exchange struct {
 	recalledIDs []uint64
 }
 
+// needsStandby reports whether the exchange takes or renews a lease that the standby does not know of.
+func (e *exchange) needsStandby() bool {
+	return e.lease.size > 0 && e.demand != demandStandby && e.demand != demandFailover
+}
+
+func (a *account) getName() string { return a.key[len(keyPrefix):] }
+
 func (a *account) admitFromMemory(profile digest, now time.Time) bool {
 	if containsProfile(a.stored.admissions, profile, now, repeatPeriod) || containsProfile(a.unwritten, profile, now, repeatPeriod) {
 		return true
@@ -144,7 +154,7 @@ func (a *account) planExchange(now time.Time) *exchange {
 	isInUse := len(a.waiters)+len(a.unwritten) > 0
 	if isInUse && availableCount < reserveCount {
 		planned.recalledIDs = a.listUncalledLeases(next.leases, now)
-	} else if len(next.leases) >= maxLeaseCount && a.demand != demandNone {
+	} else if len(next.leases) >= maxLeaseCount && a.demand >= demandRenewal {
 		planned.recalledIDs = a.listUncalledLeases(next.leases[:len(next.leases)-maxLeaseCount+1], now)
 	}
 	if a.lease.isRecalled {
@@ -169,11 +179,14 @@ func (a *account) planExchange(now time.Time) *exchange {
 // allocateLease returns how much of availableCount to add to the lease.
 func (a *account) allocateLease(otherLeaseCount, availableCount int) (addedCount int) {
 	// Queries that rotate over the coordinators would otherwise recall each other's leases.
-	if a.demand == demandNone && a.lease.size == 0 && (otherLeaseCount >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
+	if a.demand < demandRenewal && a.lease.size == 0 && (otherLeaseCount >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
 		return 0
 	}
 	targetSize := initialLeaseSize
-	if len(a.unwritten)+len(a.waiters) >= reserveCount {
+	switch {
+	case a.demand == demandStandby && len(a.waiters) == 0:
+		targetSize = standbyLeaseSize
+	case len(a.unwritten)+len(a.waiters) >= reserveCount:
 		targetSize = maxLeaseSize
 	}
 	return max(min(targetSize-a.unusedCount, (availableCount+1)/2), 0)

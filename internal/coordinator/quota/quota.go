@@ -5,7 +5,7 @@
 // A coordinator leases part of the allowance ahead of need, so that a query does not wait for the
 // store. Leases are recalled before a profile is refused. See journal/requester-limits.md.
 //
-// At sign-in a coordinator leases 16 profiles for 30 minutes, and up to 32 for an active requester. Unused profiles
+// At sign-in a coordinator leases 16 profiles for 30 minutes, and up to 32 for an active requester; its standby leases 4. Unused profiles
 // return at expiry, at shutdown and on a recall. The whole lease counts as used after a crash, a memory snapshot or a
 // pause that ends every connection.
 package quota
@@ -59,11 +59,17 @@ func FormatProfileKey(canonical profile.Profile) string {
 	return canonical.Key()
 }
 
-// Limiter admits profiles. It is safe for concurrent use.
-type Limiter struct {
-	// Delegate and Recall may be set before the first Admit.
+// Peers holds the calls to other coordinators. Each may be nil.
+type Peers struct {
 	Delegate Delegate
 	Recall   Recall
+	Standby  Standby
+}
+
+// Limiter admits profiles. It is safe for concurrent use.
+type Limiter struct {
+	// Peers may be set before the first Admit.
+	Peers
 
 	// ctx bounds the store exchanges, which requests share and which therefore outlive them.
 	ctx       context.Context
@@ -77,6 +83,8 @@ type Limiter struct {
 	mutex sync.Mutex // also guards every account
 	// accounts is nonempty exactly while maintainAccounts is scheduled.
 	accounts map[string]*account
+	// isStopping is set by ReturnLeases.
+	isStopping bool
 }
 
 // NewLimiter returns a coordinator's limiter. Its background work ends when ctx is done.
@@ -117,7 +125,11 @@ func (l *Limiter) SetLimits(limits config.RequesterLimits) {
 // for the store unless this process holds a lease or has seen the profile.
 func (l *Limiter) Admit(ctx context.Context, requesterName, profileKey string) error {
 	accountName := auth.FoldRequester(requesterName)
-	err := awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, l.Delegate != nil))
+	waiting := l.startAdmission(ctx, accountName, profileKey, l.Delegate != nil)
+	if waiting != nil && l.Standby != nil {
+		go l.raceStandby(waiting, StandbyRequest{AccountName: accountName, ProfileKey: profileKey})
+	}
+	err := awaitResult(ctx, waiting)
 	if !errors.Is(err, errContended) {
 		return err
 	}
@@ -143,11 +155,7 @@ func (l *Limiter) startAdmission(ctx context.Context, accountName, profileKey st
 // queueAdmission is startAdmission for a caller that holds the mutex.
 func (l *Limiter) queueAdmission(ctx context.Context, a *account, hashed digest, canDelegate bool) *waiter {
 	now := l.readClock()
-	if a.admitFromMemory(hashed, now) {
-		if a.needsRenewal(now) {
-			a.demand = max(a.demand, demandRenewal)
-			l.startSync(a)
-		}
+	if l.admitAndRenew(a, hashed, now) {
 		return nil
 	}
 	waiting := &waiter{ctx: ctx, profile: hashed, result: make(chan error, 1), canDelegate: canDelegate}
@@ -158,6 +166,16 @@ func (l *Limiter) queueAdmission(ctx context.Context, a *account, hashed digest,
 	a.waiters = append(a.waiters, waiting)
 	l.startSync(a)
 	return waiting
+}
+
+// admitAndRenew admits from memory, and starts the renewal of a lease that this leaves nearly used. The caller holds the mutex.
+func (l *Limiter) admitAndRenew(a *account, hashed digest, now time.Time) (isAdmitted bool) {
+	isAdmitted = a.admitFromMemory(hashed, now)
+	if isAdmitted && a.needsRenewal(now) {
+		a.demand = max(a.demand, demandRenewal)
+		l.startSync(a)
+	}
+	return isAdmitted
 }
 
 // awaitResult takes a result of startAdmission.
@@ -190,6 +208,7 @@ func (l *Limiter) RequestLease(requesterName string) <-chan struct{} {
 func (l *Limiter) ReturnLeases(ctx context.Context) {
 	var pending []<-chan struct{}
 	l.mutex.Lock()
+	l.isStopping = true
 	for _, a := range l.accounts {
 		if a.demand = demandNone; a.lease.id != 0 {
 			l.startReturn(a)
@@ -286,6 +305,9 @@ func (l *Limiter) startSync(a *account) {
 			l.mutex.Lock()
 			if err == nil {
 				err = a.finishExchange(planned, register, isApplied, l.readClock())
+			}
+			if err == nil && isApplied && planned.needsStandby() && l.Standby != nil {
+				go l.callStandby(StandbyRequest{AccountName: a.getName()})
 			}
 			if err != nil {
 				a.failWaiters(fmt.Errorf("update the requester's profile count: %w", err))

@@ -71,7 +71,7 @@ func (l *Limiter) startRecall(a *account, leaseIDs []uint64) {
 	}
 	a.recallEnded = make(chan struct{})
 	go func() {
-		surrendered := l.recallLeases(l.ctx, a.key[len(keyPrefix):], leaseIDs)
+		surrendered := l.recallLeases(l.ctx, a.getName(), leaseIDs)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		close(a.recallEnded)
