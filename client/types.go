@@ -189,11 +189,18 @@ type UnheardSite struct {
 // Packets is the document that auditors read. The server's document also holds
 // every other input of the answer, so verification needs Response.Body.
 type Packets struct {
-	_         struct{}   `additionalProperties:"true"`
-	QueryID   string     `json:"query_id"`
-	Therapies []string   `json:"therapies"`
-	Drugs     [][]string `json:"drugs,omitzero" doc:"At regimen level, the generic names of each therapy."`
-	Packets   []Packet   `json:"packets"`
+	_         struct{}         `additionalProperties:"true"`
+	QueryID   string           `json:"query_id"`
+	Therapies []string         `json:"therapies"`
+	Drugs     [][]string       `json:"drugs,omitzero" doc:"At regimen level, the generic names of each therapy."`
+	Withheld  []WithheldPacket `json:"withheld,omitzero" doc:"From method version 4 on. The bounds total at most 5% of the patients in the packets."`
+	Packets   []Packet         `json:"packets"`
+}
+
+// WithheldPacket names a site that kept back its packet, because the query did not need it.
+type WithheldPacket struct {
+	Site  string `json:"site"`
+	Bound int    `json:"bound" doc:"At least the packet's patient count: 4, 8 or 10."`
 }
 
 // Packet is one site's release. Its arrays follow Packets.Therapies.

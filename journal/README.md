@@ -35,6 +35,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [An offset that follows the evidence, and noise in the selection](offset-by-evidence.md) | current |
 | [Offsets in the leading set and the status](offset-in-the-selection.md) | current |
 | [Budget ledger](budget-ledger.md) | current |
+| [Which packets a query needs](withheld-packets.md) | current |
+| [A site near its limit](near-limit.md) | current |
 | [Requester limits](requester-limits.md) | current |
 | [A standby lease for each requester](standby-leases.md) | current |
 | [Bounding every requester's total in the store](requester-totals.md) | current |

@@ -44,8 +44,8 @@ The version 3 encoding is followed by sections, each with a tag and a length, in
 
 A section that the guard or the budget does not allow is left out, and the totals are still sent. [packet-sections.md](packet-sections.md) has the rules as built, and their cost.
 
-An abstention gets a reason: none, `endpoint_not_recorded` (a property of the whole site), or `withheld` with a bound (planned).
-For the last, a request will carry the smallest new packet that the query needs.
+An abstention gets a reason: none, `endpoint_not_recorded` (a property of the whole site), or `withheld` with a bound.
+For the last, a request carries the smallest new packet that the query needs ([withheld-packets.md](withheld-packets.md)).
 
 ### Evidence file
 

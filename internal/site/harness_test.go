@@ -28,6 +28,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki/pkitest"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -182,6 +183,7 @@ type testRequest struct {
 	requester string
 	// definition defaults to that of testDefinition.
 	definition wire.DefinitionID
+	demand     withholding.Demand
 }
 
 func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
@@ -189,7 +191,7 @@ func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	message := wire.Request{
 		Definition: cmp.Or(request.definition, testDefinitionID()),
 		ID:         n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
-		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
+		Requester: []byte(request.requester), IsUnlimited: request.requester == "", Demand: request.demand,
 	}
 	channel := make(chan []byte, 1)
 	n.mutex.Lock()

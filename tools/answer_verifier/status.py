@@ -36,7 +36,7 @@ class Coverage:
         U = sum(bound + (2**44 if bound >= UNKNOWN_BOUND else 0) for bound in bounds)
         self.site = round6(sum(site["state"] in HEARD_STATES for site in sites) / max(len(sites), 1))
         self.evidence = 1 if U == 0 else (20 * H // (H + U)) / 20
-        self.bounds = [bound for bound in bounds if bound > 0]
+        self.bounds = [bound for site, bound in zip(document["sites"], bounds) if bound > 0 and site["state"] not in HEARD_STATES]
         self.missing_share = 0 if U == 0 else float(U) / float(H + U)
 
 

@@ -5,7 +5,7 @@ const (
 	maxWithheldPercent = 5
 	rarePatientCount   = 1000
 	// A site may refuse a profile that is not known to be rare once it has spent reserveStartPercent of its limit.
-	reserveStartPercent = 80
+	reserveStartPercent = 85
 )
 
 var withheldBounds = []int{4, 8, 10}

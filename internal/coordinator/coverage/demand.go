@@ -34,7 +34,7 @@ func (e *Estimator) StateDemand(lookup *Lookup) withholding.Demand {
 		bound, _ := catalog.GetBound(lookup, noTokens)
 		samples = append(samples, withholding.Sample{TotalBound: catalog.bounds.Total, CoarseBound: bound})
 	}
-	return e.network.StateDemand(samples)
+	return e.network.StateDemand(samples, withholding.CountFilters(&lookup.profile))
 }
 
 // GetEstimator returns the Estimator of sites and of the catalogs that have been read.

@@ -30,7 +30,7 @@ func (s *siteInbox) isSuperseded(requestIndex int, data []byte) bool {
 // acceptWithheld returns an error if a site withholds a packet that q demanded. It ensures that no site is asked a third time.
 func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 	site := &q.sites[siteIndex]
-	isDemanded := q.demand.Floor == 0 || site.firstRequestIndex > 0
+	isDemanded := !q.demand.IsCommon || site.firstRequestIndex > 0
 	if reply.IsWithheld() && isDemanded {
 		return errors.New("the site withheld a packet that the request demanded")
 	}

@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"aa96015266132d6e0732783919b1c5cf930f88d96e81ce0028218d24a88db14c": func(index int) []byte {
+		"7a9e3ea3df7d9f2858dcb1471eb3e8c82a8b5b05087cfe0a32e573dcec148f17": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -144,6 +144,8 @@ const (
 	RetryNever Retry = iota
 	// RetryIfRare means that only the site's reserve for rare profiles is left.
 	RetryIfRare
+	// RetryIfDecisive means that the site also pays if the answer would otherwise lack its coverage, or is likely to change.
+	RetryIfDecisive
 	RetryAlways
 )
 

@@ -25,8 +25,6 @@ type Result struct {
 	ShouldWait bool
 	// ShedCouldChange is CouldChange for the sites with evidence.ReasonShed alone.
 	ShedCouldChange bool
-	// NeedsWithheld reports that a change by the withheld packets is likely.
-	NeedsWithheld bool
 }
 
 // DecideFunc returns the leading set under a completion, best first. It returns none for an escalation.
@@ -40,17 +38,14 @@ type analysis struct {
 	decide              DecideFunc
 }
 
-// Analyze examines the unheard ones of sites, which include those that withheld their packet. fit is the posterior of their packets, and leading the result of decide for a nil completion.
+// Analyze examines the unheard ones of sites. fit is the posterior of their packets, and leading the result of decide for a nil completion.
 // contenders holds the therapies that can be suggested or can be rivals.
 func Analyze(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
-	unheard, pending, shed, withheld := listBounds(sites)
+	unheard, pending, shed := listBounds(sites)
 	if len(unheard) == 0 {
 		return Result{}
 	}
-	a := &analysis{fit: fit, heard: summarizePractice(sites), contenders: contenders, decide: decide}
-	for _, therapy := range leading {
-		a.leading.AddIf(therapy, true)
-	}
+	a := newAnalysis(fit, sites, contenders, leading, decide)
 	possible := severity{z: flagZ, unusualCount: a.heard.countUnusualPatients(), allowsFirstUse: true}
 	likely := severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
 	isRare := a.heard.packetCount < rarePacketCount
@@ -65,32 +60,52 @@ func Analyze(fit *posterior.Posterior, sites []evidence.SiteResult, contenders d
 		IsDecisive:      couldChange && isSparse && a.leading != 0,
 		ShouldWait:      isChangeLikely || isSparse && len(pending) > 0,
 		ShedCouldChange: couldChange && a.findsChange(shed, possible),
-		NeedsWithheld:   couldChange && a.findsChange(withheld, likely),
 	}
 }
 
-// listBounds returns the positive bounds of the unheard sites, and of the pending, the shed and the withholding ones among them, in descending order.
-func listBounds(sites []evidence.SiteResult) (unheard, pending, shed, withheld []float64) {
+// NeedsWithheld reports that a change by the withheld packets of sites is likely. It takes the arguments of Analyze. No answer records the result.
+func NeedsWithheld(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) bool {
+	var bounds []float64
 	for index := range sites {
-		site := &sites[index]
-		bound := float64(site.GetUnheardBound(methodVersion))
-		if bound == 0 {
-			continue
-		}
-		switch unheard = append(unheard, bound); {
-		case site.CanReply:
-			pending = append(pending, bound)
-		case site.Reason == evidence.ReasonShed:
-			shed = append(shed, bound)
-		case site.IsWithheld():
-			withheld = append(withheld, bound)
+		if sites[index].IsWithheld() {
+			bounds = append(bounds, float64(sites[index].WithheldBound))
 		}
 	}
-	for _, bounds := range [...][]float64{unheard, pending, shed, withheld} {
-		slices.Sort(bounds)
-		slices.Reverse(bounds)
+	if len(bounds) == 0 {
+		return false
 	}
-	return unheard, pending, shed, withheld
+	slices.Sort(bounds)
+	slices.Reverse(bounds)
+	a := newAnalysis(fit, sites, contenders, leading, decide)
+	return a.findsChange(bounds, severity{z: withheldZScale / math.Sqrt(a.heard.packetCount)})
+}
+
+func newAnalysis(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) *analysis {
+	a := &analysis{fit: fit, heard: summarizePractice(sites), contenders: contenders, decide: decide}
+	for _, therapy := range leading {
+		a.leading.AddIf(therapy, true)
+	}
+	return a
+}
+
+// listBounds returns the positive bounds of the unheard sites, and of the pending and the shed ones among them, in descending order.
+func listBounds(sites []evidence.SiteResult) (unheard, pending, shed []float64) {
+	var holders []*evidence.SiteResult
+	for index := range sites {
+		if site := &sites[index]; !site.IsHeard() && site.Bound > 0 {
+			holders = append(holders, site)
+		}
+	}
+	slices.SortFunc(holders, func(first, second *evidence.SiteResult) int { return cmp.Compare(second.Bound, first.Bound) })
+	for _, site := range holders {
+		unheard = append(unheard, float64(site.Bound))
+		if site.CanReply {
+			pending = append(pending, float64(site.Bound))
+		} else if site.Reason == evidence.ReasonShed {
+			shed = append(shed, float64(site.Bound))
+		}
+	}
+	return unheard, pending, shed
 }
 
 func sumEffectiveCounts(fit *posterior.Posterior) (sum float64) {

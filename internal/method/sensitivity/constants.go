@@ -2,9 +2,6 @@ package sensitivity
 
 import "tolvera.example/oncopool/internal/method/document"
 
-// methodVersion is the first one that uses this package.
-const methodVersion = 4
-
 // Constants on which saved answers depend. journal/missing-sites.md has the measurements behind them.
 const (
 	// flagZ is the number of standard deviations by which a completion for the flag moves each therapy's outcomes.
@@ -25,6 +22,9 @@ const (
 
 // waitZScale over the square root of the packet count replaces flagZ in the decision to wait, which no answer records.
 const waitZScale = 2
+
+// withheldZScale is waitZScale for the decision to ask again for withheld packets.
+const withheldZScale = 2
 
 // Up to smallNetworkSiteCount enrolled sites, most queries have no late site. An escalation can then afford to wait for any possible change.
 const smallNetworkSiteCount = 50

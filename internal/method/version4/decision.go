@@ -65,18 +65,22 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	failures.HasTooFewPatients = r.fit.Shown == 0
 	var chosen choice
 	var analysis sensitivity.Result
+	var needsWithheld bool
 	// Below these minimums nothing in the answer depends on an outcome.
 	if failures.AllowFigures() {
 		chosen = r.chooseTherapies()
-		analysis = sensitivity.Analyze(r.fit, inputs.Sites, r.rankable|r.targeted|r.foreign, chosen.Therapies, func(completion *sensitivity.Completion) []int {
+		contenders := r.rankable | r.targeted | r.foreign
+		decide := func(completion *sensitivity.Completion) []int {
 			return newRules(inputs, r.pool, completion).chooseTherapies().Therapies
-		})
+		}
+		analysis = sensitivity.Analyze(r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
+		needsWithheld = sensitivity.NeedsWithheld(r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
 	}
 	if failures.AllowFigures() {
 		failures.HasNoBenefit = len(chosen.Therapies) == 0
 		d.MissingCouldChangeTop = analysis.CouldChange
-		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange, NeedsWithheld: analysis.NeedsWithheld}
+		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange, NeedsWithheld: needsWithheld}
 		d.setFigures(r, &chosen)
 	} else {
 		d.Advice = sites.AdviseWithoutFigures()

@@ -2,14 +2,12 @@ package withholding
 
 import "tolvera.example/oncopool/internal/method/evidence"
 
-// Shares of a site's limit. What lies above maxCommonPercent is the reserve for rare profiles.
+// The shares of its limit up to which a site pays for a profile that is not rare. What lies above the last is the reserve for rare profiles.
 const (
-	// Beyond NearLimitPercent a site counts as minor for every common profile, and prefers a replay to paying.
-	NearLimitPercent = 70
-	// A site pays for a common profile up to maxSmallPercent if it could withhold the packet, and otherwise up to maxCommonPercent.
-	// A larger packet costs 1 or 2 points, and its refusal would lower the site coverage.
-	maxSmallPercent  = 80
-	maxCommonPercent = 90
+	// Beyond NearLimitPercent it pays for a packet that it could withhold only if a second request shows that to be decisive.
+	NearLimitPercent = 85
+	// maxCommonPercent applies to those and to the larger packets, which cost 1 or 2 points and whose refusal would lower the site coverage.
+	maxCommonPercent = 95
 )
 
 // Action is what a site does with a packet that it has not paid for.
@@ -43,33 +41,46 @@ func (s *Site) isWithin(percent uint64) bool {
 	return s.Spent+s.Cost <= s.Limit/100*percent+s.Limit%100*percent/100
 }
 
+func (s *Site) isSmall() bool { return s.PatientCount <= evidence.MaxWithheldBound }
+
 func (s *Site) getRetry() evidence.Retry {
-	isSmall := s.PatientCount <= evidence.MaxWithheldBound
 	switch {
-	case s.isWithin(maxSmallPercent), !isSmall && s.isWithin(maxCommonPercent):
+	case s.isWithin(NearLimitPercent), !s.isSmall() && s.isWithin(maxCommonPercent):
 		return evidence.RetryAlways
+	case s.isWithin(maxCommonPercent):
+		return evidence.RetryIfDecisive
 	case s.isWithin(100):
 		return evidence.RetryIfRare
 	}
 	return evidence.RetryNever
 }
 
+// getMinRetry returns the lowest evidence.Retry with which a site pays under d.
+func (d Demand) getMinRetry() evidence.Retry {
+	switch {
+	case !d.IsCommon:
+		return evidence.RetryIfRare
+	case d.IsRepeated:
+		return evidence.RetryIfDecisive
+	}
+	return evidence.RetryAlways
+}
+
 // ChooseAction returns the action of site, and its reply for ActionWithhold and ActionRefuse.
 func (d Demand) ChooseAction(site *Site) (Action, evidence.Reply) {
-	if site.Cost == 0 {
+	isMinor := site.TotalBound <= d.MaxTotalBound || site.CoarseBound <= d.MaxCoarseBound
+	// A comparison with the count itself would let a coordinator find that count by varying the floor.
+	bound := evidence.RoundUpWithheld(site.PatientCount)
+	isOptional := isMinor && site.isSmall() && bound < d.Floor
+	retry := site.getRetry()
+	canPay := retry >= d.getMinRetry()
+	switch {
+	case site.Cost == 0, canPay && !isOptional:
 		return ActionSend, evidence.Reply{}
-	}
-	retry, isNearLimit := site.getRetry(), !site.isWithin(NearLimitPercent)
-	canPay := retry == evidence.RetryAlways || retry == evidence.RetryIfRare && !d.IsCommon
-	isMinor := isNearLimit || site.TotalBound <= d.MaxTotalBound || site.CoarseBound <= d.MaxCoarseBound
-	switch prefersReplay := !canPay || isNearLimit && d.IsCommon; {
-	case prefersReplay && site.HasPaidPacket():
+	case !canPay && site.HasPaidPacket():
 		return ActionReplay, evidence.Reply{}
-	case isMinor && site.PatientCount < min(d.Floor, evidence.MaxWithheldBound+1):
-		bound := evidence.RoundUpWithheld(site.PatientCount)
+	case site.isSmall() && d.IsCommon && !d.IsRepeated:
 		return ActionWithhold, evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: bound, Retry: retry}
-	case canPay:
-		return ActionSend, evidence.Reply{}
 	}
-	return ActionRefuse, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: retry}
+	return ActionRefuse, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: min(retry, evidence.RetryIfRare)}
 }

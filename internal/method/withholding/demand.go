@@ -9,10 +9,12 @@
 package withholding
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (
@@ -22,15 +24,23 @@ const (
 	minorSitePermille = 30
 	// minorHolderPermille is the share of a profile's coarse bounds that its minor holders have together.
 	minorHolderPermille = 10
-	// A packet is optional only if its bound is at most the network's coarse bounds over negligibleDivisor.
+	// The entry estimates a profile's patients from its coarse bounds, of which each filter leaves filterShare.
+	// Those that it extrapolates to the sites whose catalogs it lacks count with extrapolationShare.
+	// It takes the profile as common from minCommonEstimate on, because rounding can double a bound.
+	filterShare        = 0.25
+	extrapolationShare = 0.5
+	minCommonEstimate  = 2 * RarePatientCount
+	// A packet is optional only if its bound is at most that estimate over negligibleDivisor.
 	negligibleDivisor = 250
 )
 
 // Demand is the part of a request that says which new packets the query needs. The zero value needs all, and may spend a site's reserve.
 type Demand struct {
-	// IsCommon is set unless the entry knows that the profile is rare. The other fields are 0 without it.
+	// IsCommon is set unless the entry knows that the profile is rare, and not only guesses it. The other fields are 0 without it.
 	IsCommon bool
-	// Floor is the patient count from which the query needs the packet of every site. It is at most evidence.MaxWithheldBound + 1.
+	// IsRepeated marks the second request for a packet that the replies have shown to be needed.
+	IsRepeated bool
+	// Floor is the bound from which the query needs the packet of every site. It is at most evidence.MaxWithheldBound + 1.
 	Floor int32
 	// A site is minor if its Site.TotalBound is at most MaxTotalBound, or its Site.CoarseBound at most MaxCoarseBound.
 	// The query needs no new packet below Floor from a minor site.
@@ -59,39 +69,55 @@ func NewNetwork(totalBounds []int32) *Network {
 	return &Network{totalBoundSum: sizes.sum, maxTotalBound: sizes.interpolateQuantile(minorSitePermille)}
 }
 
-// StateDemand returns the demand of a query's first request. samples holds the sites whose catalogs the entry has, in any order.
-func (n *Network) StateDemand(samples []Sample) Demand {
+// CountFilters returns the number of criteria of p that its coarse bound ignores.
+func CountFilters(p *profile.Profile) (filterCount int) {
+	for _, isSet := range [...]bool{len(p.Biomarkers) > 1, p.Stage != "", p.Line != 0, p.After != "", p.ECOG != ""} {
+		if isSet {
+			filterCount++
+		}
+	}
+	return filterCount
+}
+
+// StateDemand returns the demand of a query's first request. samples holds the sites whose catalogs
+// the entry has, which it reorders. filterCount is the result of CountFilters.
+func (n *Network) StateDemand(samples []Sample, filterCount int) Demand {
 	var holders histogram
 	var sampledTotal int64
 	for _, sample := range samples {
 		holders.addBound(sample.CoarseBound)
 		sampledTotal += int64(sample.TotalBound)
 	}
-	if holders.sum == 0 {
+	extrapolatedBound := findMedianShare(samples, sampledTotal) * float64(max(n.totalBoundSum-sampledTotal, 0))
+	if float64(holders.sum)+extrapolatedBound < minCommonEstimate {
 		return Demand{}
 	}
-	// The largest holder stands only for itself, since it can be a referral center.
-	largestBound := int64(slices.MaxFunc(samples, func(a, b Sample) int { return int(a.CoarseBound - b.CoarseBound) }).CoarseBound)
-	scale := max(float64(n.totalBoundSum)/float64(max(sampledTotal, 1)), 1)
-	estimate := largestBound + int64(scale*float64(holders.sum-largestBound))
-	// Rounding up to a power of two can double a count.
-	if estimate < 2*RarePatientCount {
-		return Demand{}
+	estimate := float64(holders.sum) + extrapolationShare*extrapolatedBound
+	for range filterCount {
+		estimate *= filterShare
+	}
+	if estimate < minCommonEstimate {
+		return Demand{IsCommon: true}
 	}
 	return Demand{
-		IsCommon: true, Floor: computeFloor(estimate / negligibleDivisor),
+		IsCommon: true, Floor: int32(min(estimate/negligibleDivisor, evidence.MaxWithheldBound)) + 1,
 		MaxTotalBound: n.maxTotalBound, MaxCoarseBound: holders.findQuantile(minorHolderPermille),
 	}
 }
 
-// computeFloor returns the lowest patient count whose withheld bound exceeds maxBound. Floors between
-// those steps would disclose more of a withheld packet than its bound does.
-func computeFloor(maxBound int64) int32 {
-	floor := int32(evidence.MinPatientCount)
-	for floor <= evidence.MaxWithheldBound && int64(evidence.RoundUpWithheld(floor)) <= maxBound {
-		floor++
+// findMedianShare returns the coarse bound over the total bound at the site of the median patient among samples, whose total bounds sum to sampledTotal.
+// A mean would extend a referral center, or a region's own variant, to the whole network.
+func findMedianShare(samples []Sample, sampledTotal int64) float64 {
+	slices.SortFunc(samples, func(a, b Sample) int {
+		return cmp.Compare(int64(a.CoarseBound)*int64(max(b.TotalBound, 1)), int64(b.CoarseBound)*int64(max(a.TotalBound, 1)))
+	})
+	remaining := sampledTotal / 2
+	for _, sample := range samples {
+		if remaining -= int64(sample.TotalBound); remaining < 0 {
+			return float64(sample.CoarseBound) / float64(sample.TotalBound)
+		}
 	}
-	return floor
+	return 0
 }
 
 // histogram sums bounds that are powers of two, by their exponent.

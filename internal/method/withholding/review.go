@@ -69,62 +69,87 @@ func (t *totals) hasCoverage(arrivingBound int64) bool {
 	return float64(t.patientCount+arrivingBound) >= document.RequiredEvidenceCoverage*float64(t.patientCount+t.withheldBound+t.unheardBound)
 }
 
-// addPacket counts a withheld packet as sent, with the fewest patients that its bound allows.
-func (t *totals) addPacket(bound int32) {
-	t.withheldBound -= int64(bound)
-	t.patientCount += int64(max((bound-1)/4*4+1, evidence.MinPatientCount))
+// reviewer builds a Revision.
+type reviewer struct {
+	totals
+	Revision
+	sites []evidence.SiteResult
+	// openIndexes lists the sites that are in neither list of the Revision, the most willing to pay first, and among those the largest bounds, which cost least.
+	openIndexes []int
+}
+
+// takeWhile passes the open sites with a retry from minRetry to maxRetry to take, in order and as long as isNeeded.
+func (r *reviewer) takeWhile(minRetry, maxRetry evidence.Retry, take func(index int), isNeeded func() bool) {
+	r.openIndexes = slices.DeleteFunc(r.openIndexes, func(index int) bool {
+		retry := r.sites[index].Retry
+		isTaken := minRetry <= retry && retry <= maxRetry && isNeeded()
+		if isTaken {
+			take(index)
+		}
+		return isTaken
+	})
+}
+
+// requestPacket counts the packet of a site as sent, with the fewest patients that its bound allows.
+func (r *reviewer) requestPacket(index int) {
+	bound := r.sites[index].WithheldBound
+	r.RequestIndexes = append(r.RequestIndexes, index)
+	r.withheldBound -= int64(bound)
+	r.patientCount += int64(max((bound-1)/4*4+1, evidence.MinPatientCount))
+}
+
+func (r *reviewer) refusePacket(index int) {
+	if site := &r.sites[index]; site.IsWithheld() {
+		r.RefusalIndexes = append(r.RefusalIndexes, index)
+		r.withheldBound, r.unheardBound = r.withheldBound-int64(site.WithheldBound), r.unheardBound+int64(site.WithheldBound)
+		r.heardSiteCount--
+	}
+}
+
+// requestDecisive asks for the packets without which the answer is likely to change, or lacks its evidence coverage.
+func (r *reviewer) requestDecisive(isChangeLikely bool) {
+	var payableBound int64
+	for _, index := range r.openIndexes {
+		if site := &r.sites[index]; site.Retry >= evidence.RetryIfDecisive {
+			payableBound += int64(site.WithheldBound)
+		}
+	}
+	// A second request takes one round trip, whereas a late site can take until the deadline.
+	var arrivingBound int64
+	if !r.hasCoverage(payableBound) {
+		arrivingBound = r.pendingBound
+	}
+	isCoverageInReach := r.hasCoverage(payableBound + arrivingBound)
+	r.takeWhile(evidence.RetryIfDecisive, evidence.RetryAlways, r.requestPacket, func() bool {
+		return isChangeLikely || isCoverageInReach && !r.hasCoverage(arrivingBound)
+	})
 }
 
 // Review examines the replies of a gather whose first round is over. isChangeLikely is document.Advice.NeedsWithheld of their decision.
 //
 // A rare profile needs every packet, and so does a result that the withheld packets are likely to change. Any other one needs
-// as few as keep the withheld bounds within document.MaxWithheldPercent and give it the evidence coverage. The largest cost the least.
+// as few as give it the evidence coverage and keep the withheld bounds within document.MaxWithheldPercent.
 func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
-	t, candidateIndexes := sumSites(sites)
-	revision := Revision{Demand: Demand{IsCommon: !t.isRare()}}
-	slices.SortStableFunc(candidateIndexes, func(a, b int) int { return cmp.Compare(sites[b].WithheldBound, sites[a].WithheldBound) })
-	var payableIndexes, unpayableIndexes []int
-	for _, index := range candidateIndexes {
-		if site := &sites[index]; site.Retry == evidence.RetryAlways || site.Retry == evidence.RetryIfRare && t.isRare() {
-			payableIndexes = append(payableIndexes, index)
-		} else if site.IsWithheld() {
-			unpayableIndexes = append(unpayableIndexes, index)
-		}
+	r := reviewer{sites: sites}
+	if r.totals, r.openIndexes = sumSites(sites); len(r.openIndexes) == 0 {
+		return Revision{}
 	}
-	if t.isRare() {
-		revision.RequestIndexes, revision.RefusalIndexes = payableIndexes, unpayableIndexes
-		return revision
+	if r.isRare() {
+		isNeeded := func() bool { return true }
+		r.takeWhile(evidence.RetryIfRare, evidence.RetryAlways, r.requestPacket, isNeeded)
+		r.takeWhile(evidence.RetryNever, evidence.RetryNever, r.refusePacket, isNeeded)
+		return r.Revision
 	}
-	requestWhile := func(isNeeded func() bool) {
-		for ; len(payableIndexes) > 0 && isNeeded(); payableIndexes = payableIndexes[1:] {
-			revision.RequestIndexes = append(revision.RequestIndexes, payableIndexes[0])
-			t.addPacket(sites[payableIndexes[0]].WithheldBound)
-		}
-	}
-	refuseWhile := func(isNeeded func() bool) {
-		for ; len(unpayableIndexes) > 0 && isNeeded(); unpayableIndexes = unpayableIndexes[1:] {
-			bound := int64(sites[unpayableIndexes[0]].WithheldBound)
-			revision.RefusalIndexes = append(revision.RefusalIndexes, unpayableIndexes[0])
-			t.withheldBound, t.unheardBound, t.heardSiteCount = t.withheldBound-bound, t.unheardBound+bound, t.heardSiteCount-1
-		}
-	}
-	var payableBound int64
-	for _, index := range payableIndexes {
-		payableBound += int64(sites[index].WithheldBound)
-	}
-	// A second request takes one round trip, whereas a late site can take until the deadline.
-	switch {
-	case isChangeLikely:
-		requestWhile(func() bool { return true })
-	case t.hasCoverage(payableBound):
-		requestWhile(func() bool { return !t.hasCoverage(0) })
-	case t.hasCoverage(payableBound + t.pendingBound):
-		requestWhile(func() bool { return !t.hasCoverage(t.pendingBound) })
-	}
-	refuseWhile(func() bool {
-		return t.exceedsWithheldLimit() && float64(t.heardSiteCount-1) >= minSpareSiteCoverage*float64(t.siteCount)
+	r.Demand = Demand{IsCommon: true, IsRepeated: true}
+	slices.SortStableFunc(r.openIndexes, func(a, b int) int {
+		return cmp.Or(cmp.Compare(sites[b].Retry, sites[a].Retry), cmp.Compare(sites[b].WithheldBound, sites[a].WithheldBound))
 	})
-	requestWhile(t.exceedsWithheldLimit)
-	refuseWhile(t.exceedsWithheldLimit)
-	return revision
+	r.requestDecisive(isChangeLikely)
+	// A refusal costs neither points nor a round trip, but it lowers the site coverage.
+	r.takeWhile(evidence.RetryNever, evidence.RetryIfDecisive, r.refusePacket, func() bool {
+		return r.exceedsWithheldLimit() && float64(r.heardSiteCount-1) >= minSpareSiteCoverage*float64(r.siteCount)
+	})
+	r.takeWhile(evidence.RetryIfDecisive, evidence.RetryAlways, r.requestPacket, r.exceedsWithheldLimit)
+	r.takeWhile(evidence.RetryNever, evidence.RetryIfRare, r.refusePacket, r.exceedsWithheldLimit)
+	return r.Revision
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // newTestNetwork has 20 sites of each size from 2,048 to 262,144 patients. Its samples are every tenth site, at one prevalence.
@@ -24,24 +25,29 @@ func newTestNetwork(patientsPerMatch int) (*Network, []Sample) {
 
 func TestDemandFollowsTheCoarseBounds(t *testing.T) {
 	network, samples := newTestNetwork(100)
-	if demand := network.StateDemand(samples); !demand.IsCommon || demand.Floor != 11 || demand.MaxTotalBound < 4096 || demand.MaxTotalBound > 16384 {
+	if demand := network.StateDemand(samples, 0); !demand.IsCommon || demand.Floor != 11 || demand.MaxTotalBound < 4096 || demand.MaxTotalBound > 16384 {
 		t.Errorf("a common profile has the demand %+v", demand)
 	}
+	refined := profile.Profile{CancerType: "LUAD", Stage: "IV", After: "platinum", Biomarkers: make([]profile.Biomarker, 2)}
+	if network, samples = newTestNetwork(500); network.StateDemand(samples, 1).Floor == 0 || network.StateDemand(samples, CountFilters(&refined)) != (Demand{IsCommon: true}) {
+		t.Error("expected a profile of 20,000 patients to have a floor with one filter, and none with three")
+	}
 	network, samples = newTestNetwork(20_000)
-	if demand := network.StateDemand(samples); demand != (Demand{}) {
+	if demand := network.StateDemand(samples, 0); demand != (Demand{}) {
 		t.Errorf("a rare profile has the demand %+v", demand)
 	}
 	samples[0].CoarseBound = 512
-	if demand := network.StateDemand(samples); demand != (Demand{}) {
+	if demand := network.StateDemand(samples, 0); demand != (Demand{}) {
 		t.Errorf("a rare profile with one referral center has the demand %+v", demand)
 	}
-	if demand := network.StateDemand(nil); demand != (Demand{}) {
+	if demand := network.StateDemand(nil, 0); demand != (Demand{}) {
 		t.Errorf("an entry without catalogs has the demand %+v", demand)
 	}
 }
 
 func TestChooseAction(t *testing.T) {
 	common := Demand{IsCommon: true, Floor: 11, MaxTotalBound: 4096, MaxCoarseBound: 8}
+	repeated := Demand{IsCommon: true, IsRepeated: true}
 	for _, test := range []struct {
 		name                                  string
 		demand                                Demand
@@ -55,13 +61,16 @@ func TestChooseAction(t *testing.T) {
 		{"minor holder", common, 3, 1 << 17, 8, 0, false, ActionWithhold, evidence.RetryAlways},
 		{"packet at the floor", common, 11, 4096, 64, 0, false, ActionSend, 0},
 		{"floor above the maximum", Demand{IsCommon: true, Floor: 99, MaxTotalBound: 4096}, 11, 4096, 64, 0, false, ActionSend, 0},
+		{"floor within a step", Demand{IsCommon: true, Floor: 4, MaxTotalBound: 4096}, 3, 4096, 64, 0, false, ActionSend, 0},
 		{"major site", common, 3, 5120, 16, 0, true, ActionSend, 0},
 		{"rare profile", Demand{}, 3, 2048, 4, 0, false, ActionSend, 0},
-		{"major site near its limit", common, 3, 1 << 17, 64, 10 * NearLimitPercent, false, ActionWithhold, evidence.RetryAlways},
-		{"replay near the limit", common, 20, 1 << 17, 64, 10 * NearLimitPercent, true, ActionReplay, 0},
-		{"second request near the limit", Demand{IsCommon: true}, 3, 2048, 4, 10 * NearLimitPercent, false, ActionSend, 0},
-		{"small packet at the reserve", common, 3, 2048, 4, 10 * maxSmallPercent, false, ActionWithhold, evidence.RetryIfRare},
-		{"large packet before the reserve", common, 11, 2048, 16, 10 * maxSmallPercent, false, ActionSend, 0},
+		{"major site near its limit", common, 3, 1 << 17, 64, 10 * NearLimitPercent, false, ActionWithhold, evidence.RetryIfDecisive},
+		{"possibly rare profile near the limit", Demand{IsCommon: true}, 3, 2048, 4, 10 * NearLimitPercent, false, ActionWithhold, evidence.RetryIfDecisive},
+		{"replay near the limit", common, 6, 1 << 17, 64, 10 * NearLimitPercent, true, ActionReplay, 0},
+		{"second request near the limit", repeated, 3, 2048, 4, 10 * NearLimitPercent, false, ActionSend, 0},
+		{"large packet near the limit", common, 11, 2048, 16, 10 * NearLimitPercent, true, ActionSend, 0},
+		{"small packet at the reserve", common, 3, 2048, 4, 10 * maxCommonPercent, false, ActionWithhold, evidence.RetryIfRare},
+		{"second request at the reserve", repeated, 3, 2048, 4, 10 * maxCommonPercent, false, ActionRefuse, evidence.RetryIfRare},
 		{"large packet at the reserve", common, 11, 2048, 16, 10 * maxCommonPercent, false, ActionRefuse, evidence.RetryIfRare},
 		{"rare profile spends the last points", Demand{}, 3, 2048, 4, 990, true, ActionSend, 0},
 		{"exhausted, common", common, 3, 1 << 17, 64, 1000, false, ActionWithhold, evidence.RetryNever},
@@ -105,6 +114,9 @@ func TestReview(t *testing.T) {
 		{name: "likely change", sites: [][]evidence.SiteResult{common, payable}, isChangeLikely: true, requestCount: 10},
 		{name: "over the limit", sites: [][]evidence.SiteResult{common, payable, payable}, requestCount: 8},
 		{name: "over the limit, exhausted", sites: [][]evidence.SiteResult{common, payable, newWithheld(5, 8, evidence.RetryNever)}, refusalCount: 3},
+		{name: "over the limit, near their own", sites: [][]evidence.SiteResult{common, payable, newWithheld(5, 8, evidence.RetryIfDecisive)}, refusalCount: 3},
+		{name: "decisive for the coverage", sites: [][]evidence.SiteResult{common, newWithheld(10, 8, evidence.RetryIfDecisive), {{Bound: 160}}}, requestCount: 3},
+		{name: "only the reserve could give the coverage", sites: [][]evidence.SiteResult{common, newWithheld(10, 8, evidence.RetryIfRare), {{Bound: 160}}}},
 		{name: "coverage within reach", sites: [][]evidence.SiteResult{common, payable, {{Bound: 160}}}, requestCount: 3},
 		{name: "coverage out of reach", sites: [][]evidence.SiteResult{common, payable, {{Bound: 640}}}},
 		{name: "coverage needs a late site", sites: [][]evidence.SiteResult{common, payable, {{Bound: 640, CanReply: true}}}},
@@ -115,7 +127,7 @@ func TestReview(t *testing.T) {
 		{name: "few holders", sites: [][]evidence.SiteResult{newIncluded(5, 900), payable, abstaining}, isRare: true, requestCount: 10},
 	} {
 		revision := Review(slices.Concat(test.sites...), test.isChangeLikely)
-		if len(revision.RequestIndexes) != test.requestCount || len(revision.RefusalIndexes) != test.refusalCount || revision.Demand != (Demand{IsCommon: !test.isRare}) {
+		if len(revision.RequestIndexes) != test.requestCount || len(revision.RefusalIndexes) != test.refusalCount || revision.Demand != (Demand{IsCommon: !test.isRare, IsRepeated: !test.isRare}) {
 			t.Errorf("%s: got %+v, expected %d requests and %d refusals", test.name, revision, test.requestCount, test.refusalCount)
 		}
 	}
@@ -126,7 +138,7 @@ func TestOneRevisionMeetsTheWithheldLimit(t *testing.T) {
 	for trial := range 2000 {
 		sites := newIncluded(random.IntN(80), int32(3+random.IntN(60)))
 		for range random.IntN(60) {
-			sites = append(sites, newWithheld(1, evidence.RoundUpWithheld(int32(3+random.IntN(8))), evidence.Retry(random.IntN(3)))...)
+			sites = append(sites, newWithheld(1, evidence.RoundUpWithheld(int32(3+random.IntN(8))), evidence.Retry(random.IntN(4)))...)
 		}
 		revision := Review(sites, false)
 		for _, index := range revision.RequestIndexes {

@@ -83,7 +83,7 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 // AppendRequestBody appends the fields of request that a relay passes on unchanged.
 func AppendRequestBody(buffer []byte, request *Request) []byte {
 	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
-	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited)|encodeFlag(request.Demand.IsCommon)<<1)
+	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited)|encodeFlag(request.Demand.IsCommon)<<1|encodeFlag(request.Demand.IsRepeated)<<2)
 	buffer = varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
 	if demand := request.Demand; demand.IsCommon {
 		for _, value := range [...]int32{demand.Floor, demand.MaxTotalBound, demand.MaxCoarseBound} {
@@ -112,7 +112,7 @@ func ParseRequestBody(body []byte) (request Request, err error) {
 	request.Requester, request.ProfileKey = reader.ReadBytes(), reader.ReadBytes()
 	if flags&2 != 0 {
 		readBound := func() int32 { return int32(min(reader.ReadUint(), evidence.UnknownBound)) }
-		request.Demand = withholding.Demand{IsCommon: true, Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound()}
+		request.Demand = withholding.Demand{IsCommon: true, IsRepeated: flags&4 != 0, Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound()}
 	}
 	return request, skipUnknownFields(&reader)
 }

@@ -40,7 +40,7 @@ func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (M
 func TestMessagesSkipUnknownFieldsAndRefuseTruncation(t *testing.T) {
 	checkCodec(t, AppendRequest(nil, &sampleRequest), ParseRequest, sampleRequest)
 	demanding := sampleRequest
-	demanding.Demand = withholding.Demand{IsCommon: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
+	demanding.Demand = withholding.Demand{IsCommon: true, IsRepeated: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
 	checkCodec(t, AppendRequest(nil, &demanding), ParseRequest, demanding)
 	checkCodec(t, AppendGather(nil, &sampleGather), ParseGather, sampleGather)
 	checkCodec(t, AppendResponse(nil, &sampleResponse), ParseResponse, sampleResponse)

@@ -24,12 +24,14 @@ const (
 	StudyNoise        = "noise"
 	// StudyLifetime runs the guard and the budget of single sites through years of imports and traffic.
 	StudyLifetime = "lifetime"
+	// StudyWithholding compares the answers of a network that withholds packets with those of all packets.
+	StudyWithholding = "withholding"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime}
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime, StudyWithholding}
 
-// DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory, and the slow lifetime study.
+// DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory, and the slow lifetime and withholding studies.
 var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
 
 // Options selects the studies and their size. Equal options give equal reports.
@@ -107,6 +109,8 @@ func Run(options Options) (*Report, error) {
 			err = runNoiseStudy(&options, report)
 		case StudyLifetime:
 			err = runLifetimeStudy(&options, report)
+		case StudyWithholding:
+			err = runWithholdingStudy(&options, report)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s study: %w", study, err)

@@ -33,12 +33,12 @@ type networkModel struct {
 	summary     *withholding.Network
 
 	mutex sync.Mutex
-	// gathers holds the result of getGathers by the steps of a networkMatches.
-	gathers map[[2]float64]func() []*modelGather
+	// gathers holds the result of getGathers by the steps of a networkMatches, and the profile's number of filters.
+	gathers map[[3]float64]func() []*modelGather
 }
 
 func newNetworkModel(sites []synth.Site, seed uint64, month int) *networkModel {
-	n := &networkModel{seed: seed, month: month, gathers: map[[2]float64]func() []*modelGather{}}
+	n := &networkModel{seed: seed, month: month, gathers: map[[3]float64]func() []*modelGather{}}
 	var totalBounds []int32
 	regionIndexes := map[string]int{}
 	for _, site := range sites {
@@ -70,17 +70,18 @@ func (n *networkModel) getGathers(q *monthlyQuery) []*modelGather {
 	roundShare := func(share float64) float64 {
 		return math.Exp2(math.Round(stepsPerDoubling*math.Log2(share)) / stepsPerDoubling)
 	}
-	key := [2]float64{roundShare(matches.share), roundShare(matches.coarseShare)}
+	filterCount := withholding.CountFilters(&q.profile)
+	key := [3]float64{roundShare(matches.share), roundShare(matches.coarseShare), float64(filterCount)}
 	n.mutex.Lock()
 	if n.gathers[key] == nil {
-		n.gathers[key] = sync.OnceValue(func() []*modelGather { return n.drawGathers(networkMatches{key[0], key[1]}) })
+		n.gathers[key] = sync.OnceValue(func() []*modelGather { return n.drawGathers(networkMatches{key[0], key[1]}, filterCount) })
 	}
 	getResult := n.gathers[key]
 	n.mutex.Unlock()
 	return getResult()
 }
 
-func (n *networkModel) drawGathers(matches networkMatches) (gathers []*modelGather) {
+func (n *networkModel) drawGathers(matches networkMatches, filterCount int) (gathers []*modelGather) {
 	random := newRandom(n.seed, "network", n.month, matches)
 	drawCount := func(mean float64) int { return int(distuv.Poisson{Lambda: max(mean, 0), Src: random}.Rand()) }
 	sites := make([]withholding.Site, len(n.sizes))
@@ -96,7 +97,7 @@ func (n *networkModel) drawGathers(matches networkMatches) (gathers []*modelGath
 				samples = append(samples, withholding.Sample{TotalBound: evidence.RoundUpToBound(int(size)), CoarseBound: sites[index].CoarseBound})
 			}
 		}
-		demand := n.summary.StateDemand(samples)
+		demand := n.summary.StateDemand(samples, filterCount)
 		if byDemand[demand] == nil {
 			byDemand[demand] = newModelGather(demand, sites, random.IntN(len(sites)))
 		}

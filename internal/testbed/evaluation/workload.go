@@ -20,6 +20,8 @@ type query struct {
 	profile                      profile.Profile
 	isSingleStratum, isFirstSeen bool
 	replies                      []evidence.Reply
+	// coarseBounds follows replies. Only newCohortWorkload sets it.
+	coarseBounds []int32
 	// allSites and allSitesVersion3 are the decisions with every site heard.
 	allSites, allSitesVersion3 *answer.Decision
 }
@@ -108,6 +110,7 @@ func newCohortWorkload(network *synth.Network, definition *definition.Definition
 		if queryByKey[key] == nil {
 			queryByKey[key] = &query{
 				profile: canonical, isSingleStratum: definition.Vocabulary.IsSingleStratum(canonical), replies: make([]evidence.Reply, len(w.sites)),
+				coarseBounds: make([]int32, len(w.sites)),
 			}
 			distinct = append(distinct, queryByKey[key])
 		}
@@ -134,7 +137,7 @@ func newCohortWorkload(network *synth.Network, definition *definition.Definition
 			return fmt.Errorf("site %s: %w", w.sites[index].Name, err)
 		}
 		for _, q := range distinct {
-			q.replies[index] = askVersion(version, q.profile)
+			q.replies[index], q.coarseBounds[index] = askVersion(version, q.profile), version.GetCoarseBound(q.profile)
 		}
 		return nil
 	})...)

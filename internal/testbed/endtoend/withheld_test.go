@@ -1,0 +1,96 @@
+package endtoend
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/localcluster"
+)
+
+// formatStagedCases returns a case file with the given numbers of lung cancers in stages III and IV, and colon cancers in stage IV.
+func formatStagedCases(site string, patientCounts ...int) string {
+	var text strings.Builder
+	text.WriteString("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
+	for group, patientCount := range patientCounts {
+		for index := range patientCount {
+			// The sites must differ in their records, or they would count as duplicates.
+			fmt.Fprintf(&text, "%s-%d-%d,%s,1,%s,TP53:R%dH\n", site, group, index, [...]string{"LUAD,III", "LUAD,IV", "COAD,IV"}[group],
+				[...]string{"platinum,PR", "taxane,PD", "platinum,PR", "taxane,PR", "platinum,PD", "taxane,PD"}[index%6], site[len(site)-1]+byte(len(site)*10))
+		}
+	}
+	return text.String()
+}
+
+func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
+	s := newShell(t)
+	for index := range 3 {
+		name := fmt.Sprint("center-", index)
+		s.writeFile(fmt.Sprintf("cases/r%d/%s.csv", index%2, name), formatStagedCases(name, 40, 2100+300*index, 500+100*index))
+	}
+	s.writeFile("cases/r1/small.csv", formatStagedCases("small", 3, 4, 6))
+	options := localcluster.NewOptions()
+	options.CasesDir, options.StoreCount = s.getPath("cases"), 3
+	c := startCluster(t, options)
+	s.directory = c.directory
+	sumMetric := func(role, name string) (sum float64) {
+		for series, text := range c.scrapeMetrics(role) {
+			if value, err := strconv.ParseFloat(text, 64); err == nil && strings.HasPrefix(series, name) {
+				sum += value
+			}
+		}
+		return sum
+	}
+	const spentMetric, secondRoundMetric = `oncopool_site_budget_spent_points{instance="small"`, "oncopool_second_round_queries_total"
+
+	common := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
+	if !common.IsSuggestion() || common.WithheldSiteCount != 1 || !slices.Equal(common.Abstained, []string{"small"}) || common.Coverage.Site != 1 || common.Coverage.Evidence != 0.95 {
+		t.Fatalf("the common profile has the answer %+v, expected a suggestion for which the small site withheld", common)
+	}
+	if spent, count := sumMetric("site", spentMetric), sumMetric("coordinator", secondRoundMetric); spent+count != 0 {
+		t.Errorf("the common profile cost %v points and %v second round trips", spent, count)
+	}
+	if packets := s.run("get --cluster . --packets " + common.QueryID); !strings.Contains(packets, `"withheld":[{"site":"small","bound":4}]`) {
+		t.Errorf("the packets document lacks the bound:\n%s", packets)
+	}
+
+	// The coarse catalog has no stages, so only the replies show that this profile is rare.
+	rare := c.submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
+	if len(rare.Included) != 4 || rare.ClosedBy != "complete" || sumMetric("site", spentMetric) != 10 || sumMetric("coordinator", secondRoundMetric) != 1 {
+		t.Errorf("the rare profile has the answer %+v, expected all sites after one second round trip", rare)
+	}
+	for _, queryID := range []string{common.QueryID, rare.QueryID} {
+		if output := s.run("verify --cluster . --attest " + queryID); !strings.Contains(output, "attested: 4 of 4 sites") {
+			t.Errorf("verify --attest printed:\n%s", output)
+		}
+	}
+	c.checkHistory()
+
+	// The exhausted site replays its paid packet after an import that enlarges it.
+	siteFlag := " --config " + c.findNode("small").ConfigFile
+	s.run("site budget --limit 10" + siteFlag)
+	s.writeFile("next.csv", formatStagedCases("small", 9, 4, 6))
+	s.run("site import next.csv" + siteFlag)
+	replayed := c.submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
+	if len(replayed.Included) != 4 || replayed.Included[3].EvidenceVersion != 1 {
+		t.Errorf("after the import the answer is %+v, expected the paid packet of evidence version 1", replayed)
+	}
+	if output := s.run("verify --cluster . --attest " + replayed.QueryID); !strings.Contains(output, "attested: 4 of 4 sites") {
+		t.Errorf("verify --attest of the replay printed:\n%s", output)
+	}
+	if exhausted := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"}); !exhausted.IsSuggestion() || exhausted.WithheldSiteCount != 1 {
+		t.Errorf("the exhausted site gives the common profile the answer %+v", exhausted)
+	}
+
+	// A packet that an import leaves unchanged is sent, and attested, under the new evidence version.
+	center := " --config " + c.findNode("center-0").ConfigFile
+	s.writeFile("next.csv", formatStagedCases("center-0", 40, 2100, 510))
+	s.run("site import next.csv" + center)
+	renumbered := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
+	if output := s.run("verify --cluster . --attest " + renumbered.QueryID); renumbered.Included[0].EvidenceVersion != 2 || !strings.Contains(output, "attested: 4 of 4 sites") {
+		t.Errorf("verify --attest of %+v printed:\n%s", renumbered.Included, output)
+	}
+}

@@ -1,0 +1,56 @@
+# A site near its limit
+
+## Problem
+
+[Withholding](withheld-packets.md) saves the sites that hold the last 3% of the patients. It cannot save the next ones: answers need their packets, since withheld bounds may total only 5%.
+Without a limit, the five-year study's traffic costs a site of 20,000 patients 38% of its default limit in the first month, 75% in the first year, 104% in two and 123% in three. At 10,000 patients it costs 144% in two years.
+
+| two years at 20,000 patients, % of the limit | |
+|---|---|
+| first packets of 3 to 10 patients, profile not rare | 62.6 |
+| packets of 11 to 30 | 22.0 |
+| blocks and remainders, without their cap of 50% | 12.7 |
+| rare profiles | 5.0 |
+| larger successors of paid small packets | 1.8 |
+
+Replaying the last paid packet thus saves little. Rare profiles need a small reserve, which the limit's growth of 1% a month refills.
+
+## The model
+
+The five-year study follows one site among others that never run short, so every packet that it withholds fits into the 5%. In a real network all sites of that size withhold together.
+`--studies withholding` therefore asks each of 5,500 distinct profiles once, at all 400 sites, under limits that are scaled to that stream.
+A column's heading is what all packets cost a site of 20,000 patients, as a share of its last limit; smaller sites need more, by the square root. The traffic above is between the second and the third.
+
+The first scaling gave every site the same points per patient. Small sites saturate in five years and not in a short stream, so a fifth of the profiles met a refusal even at 80%.
+
+## Options
+
+Cells are percentages of the profiles first asked in the last three years: second round trip / some site refuses / escalates for budget.
+
+| rule | 80% | 110% | 160% |
+|---|---|---|---|
+| pay until the limit | 0 / 35.6 / 0.26 | 0 / 38.7 / 2.1 | 0 / 43.2 / 12.1 |
+| withhold from 70%, pay on any second request up to 80%, larger packets up to 90% | 8.1 / 0 / 0 | 9.5 / 9.9 / 1.8 | 10.2 / 27.0 / 13.0 |
+| the same with 90% and 95% | 8.1 / 0 / 0 | 9.5 / 9.0 / 0 | 10.3 / 27.0 / 12.0 |
+| from 70%, any second request up to 80%, decisive ones up to 95% | 8.1 / 0 / 0 | 11.5 / 8.5 / 0 | 19.1 / 16.5 / 0 |
+| from 50%, with 60% and 95% | 11.0 / 8.1 / 0 | 18.7 / 14.4 / 0 | 19.4 / 16.2 / 0 |
+| from 70%, only decisive ones, up to 95% | 3.7 / 1.6 / 0 | 14.1 / 10.6 / 0 | 19.3 / 16.9 / 0 |
+| the same from 80% | 1.6 / 0.2 / 0 | 9.9 / 6.7 / 0 | 19.0 / 16.9 / 0 |
+| **the same from 85%** | 1.4 / 0.2 / 0 | 8.0 / 5.2 / 0 | 19.0 / 18.3 / 0.10 |
+| from 90%, up to 97% | 0.9 / 0.1 / 0 | 6.1 / 3.4 / 0 | 18.6 / 17.2 / 0 |
+
+The second row is the commit "Withhold small new packets that a query does not need". At 160% it was no better than no rule. Two changes, which were measured only together, removed the escalations:
+
+- **The last points go only where they decide an answer.** Before, a site paid to bring the withheld bounds down to 5%, although the answer had its coverage either way. Now the entry lists such a site as refusing, and asks it only for the coverage or for a likely change.
+- **A guess does not open the reserve.** An estimate that filters had divided counted as rare, so profiles of a few thousand patients drained the reserve. Now only the coarse bounds themselves, or the replies, show a profile to be rare.
+  At 160%, the rare profiles that meet a refusal fell from between 0.2 and 1.4% to 0; without a rule they are 12%.
+
+Starting earlier gains nothing and costs round trips. The last row is as good as the chosen one, but leaves a reserve of 3%, with which rare profiles were refused at 220% (0.3%, against 0.1% with 5%).
+At 220% every rule escalates 10 to 14% of the new profiles. Such a network needs higher limits.
+
+A site says with its bound which second request it would pay for. Otherwise every query that lacks an exhausted site would take a second round trip only to be refused.
+
+## The version of a replayed packet
+
+A repeated packet states the last evidence version that changed anything, so that the number for a profile never falls. For an older, paid packet that would claim counts which the version does not have,
+and the simulation's checker reported it at once. The version that first held it could fall. It now states the last version in which it was the profile's packet.

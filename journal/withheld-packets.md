@@ -1,0 +1,72 @@
+# Which packets a query needs
+
+## Problem
+
+A site of 2,000 patients spent 90% of its points on profiles with over 10,000 patients, and ran out in months. Its packets changed no answer.
+The entry had to say, in its first request, which new packets it does not need. Three things made that hard:
+
+- An entry holds the catalogs of 3 regions in 30, and without a token only their coarse lists. Those ignore the stage, line, second biomarker and endpoint.
+- A second round trip takes the query past 200 ms. Only 1% of the queries may be that slow, and 0.5% already wait for paused sites.
+- A packet is paid for as soon as any entry asks for it once. A cache of tokens would help only the later queries, when the points are gone.
+
+## Options
+
+12,000 queries of the benchmark's traffic on 400 synthetic sites, each run twice with 2% of the sites offline and 1% paused. No site has paid for anything or remembers a payment.
+"Still paid" is the share of their points that sites of under 4,000, 4,000 to 8,000 and 8,000 to 16,000 patients spend, if each distinct profile is asked once.
+
+Who may withhold, with the final estimate:
+
+| rule | second round trips | still paid, % |
+|---|---|---|
+| nobody | 0 | 100, 100, 100 |
+| every site, below a floor of a thousandth of the estimate | 1.92% | 29, 47, 70 |
+| the lowest coarse bounds, with 4% of their sum | 0.48% | 19, 41, 75 |
+| the smallest sites, with 3% of all patients | 0.07% | 17, 26, 98 |
+| **those, and the lowest coarse bounds with 1%** | 0.09% | 17, 26, 95 |
+| the same with 2% of all patients | 0.07% | 17, 49, 97 |
+| the same with 4% | 0.18% | 17, 26, 75 |
+
+The first plan was the floor for every site. It needs the profile's true count: when a filter makes the profile rarer than its coarse bounds, the large sites have the small packets, and withhold them all.
+A share of the sites needs no such count. The sites with 3% of the patients have about 3% of any profile's patients, and fewer of a rare one, because they seldom reach 3.
+That share comes from the roster, so all entries agree on it. The coarse bounds add little here. They are kept for networks whose hospitals are of one size and differ in their specialties.
+
+When to withhold at all, each step added to the one before:
+
+| estimate | second round trips | still paid, % |
+|---|---|---|
+| the sample's sum, scaled to the network, without its largest holder | 0.50% | 13, 15, 94 |
+| scaled by the median site's share | 0.49% | 13, 15, 94 |
+| each filter halves it (not kept) | 0.36% | 13, 15, 94 |
+| each filter divides it by 4 | 0.21% | 13, 18, 94 |
+| **the extrapolated part counts half** | 0.09% | 17, 26, 95 |
+
+Of the first row's second round trips, 41 in 52 were for a profile of 200 to 1,000 patients at which one small site had 3 patients by chance.
+The median was meant for variants of one region, and gained nothing measurable. It stays because it replaced a special case for the largest holder.
+Every row but the last is one constant away from the code. The first is in the commit "Withhold small new packets that a query does not need".
+
+## The flag
+
+That commit counted withheld bounds as unheard for `missing_could_change_top`. At 400 sites that raised the flag from 7.06 to 7.54% of the answers.
+In a small network it was far worse. With 20 sites of 900 patients and rates of 67% against 33%, one withheld packet of 8 raised the flag although no site was missing,
+and below 10 packets the entry always asked again. The flag lets a missing site's patients have any therapy and outcome, so 8 successes of an unused therapy make a rival.
+
+The flag now concerns missing sites only. The entry asks again if ordinary outcomes of the withheld packets are likely to change the result, as it waits for a late site.
+Without faults, none of 60,000 answers had another status than with all packets, and none had their leader outside its set.
+With the outcomes of all sites below 10,000 patients inverted, 0.17% had another status, and still none lost the leader.
+
+## The second request
+
+Starting the gather again would have been the shortest code. It asks all 400 sites, meets new stragglers, and makes every minor site pay.
+Instead the entry sends a single-use plan to the needed sites and forgets that they have replied. The closing rule then awaits, reroutes and reports them like any other site.
+`tools/brokenbuilds` runs 500 simulated fault schedules with a demand that is always wrong, so that most queries take this path.
+
+## What the bound discloses
+
+A first version compared the packet's patient count with the floor. A coordinator could then have learned for free that a packet has exactly 3 patients, by asking with a floor of 4.
+The site now compares its rounded bound, its coarse bound as the catalog has it, and its total in the table's steps.
+
+## Wrong guesses
+
+- Withheld bounds were expected to make many more queries wait for a paused site, since they use up evidence coverage. Waits stayed at 0.48%: they average 0.2% of the patients, and the entry asks for them before it waits.
+  They do keep 4% of the queries from closing without their stragglers, which needs a coverage of 0.95.
+- The attestation did not renumber a packet as the responder does, so a packet that an import left unchanged was a discrepancy. That was found by reading the code, when the paid packet needed a number too.
