@@ -48,3 +48,7 @@ The leads are large, so this shows that the right patients are compared, not the
 
 `BenchmarkRegimenQuery` decides and renders one answer of 400 sites, without a cache, in 2.4, 3.3 and 5.9 ms with 12, 30 and 60 used rows of the lung list.
 Twelve classes take 0.8 ms. These are single runs on two cores of a shared machine.
+
+Listing each block's used rows once, and summing four dot products of the factorization and the inverse at a time, keep every bit.
+Together they took 30 and 60 rows from 2.63–2.72 and 4.78–5.02 ms to 2.44–2.55 and 4.53–4.63 ms, in three alternating runs on an idle core. At 12 rows the difference was within the noise.
+They were not timed apart. Of what remains at 12 and 30 rows, 39% renders and hashes the packets document, whose arrays have an element for every row, and 25% sums the packets.

@@ -47,18 +47,33 @@ func convertToFixed(value float64) int64 { return int64(value * fixedPointScale)
 
 func convertToFloat(value int64) float64 { return float64(float64(value) / fixedPointScale) }
 
+// armCounts holds the courses of one therapy in a block.
+type armCounts struct {
+	therapy          int
+	courses, overlap float64
+}
+
+// listArms returns the therapies with a course in block, in order. Most rows of a regimen list have none, at unpredictable indexes, so its loop has no branch on that.
+func listArms(block *evidence.Packet, buffer *[document.MaxTherapyCount + 1]armCounts) []armCounts {
+	size := 0
+	for therapy := range block.Responders {
+		courseCount := getCourseCount(block, therapy)
+		buffer[size] = armCounts{therapy, float64(courseCount), float64(float64(evidence.GetCount(block.Overlap, therapy)) / evidence.StratumScale)}
+		size += int(min(courseCount, 1))
+	}
+	return buffer[:size]
+}
+
 // addBlock adds block, which is a part of packet or all of it. The weights depend on the courses of the whole packet.
 func (g *groupSums) addBlock(block, packet *evidence.Packet) {
 	g.patientCount += int64(block.PatientCount)
 	g.blockCount++
-	for therapy := range g.cells {
-		successes, failures := float64(block.Responders[therapy]), float64(block.NonResponders[therapy])
-		courses := successes + failures
-		if courses == 0 {
-			continue
-		}
-		otherCourses := float64(getCourseCount(packet, therapy) - 1)
-		c, weight := &g.cells[therapy], 1/(1+float64(WorkingCorrelation*otherCourses))
+	var buffer [document.MaxTherapyCount + 1]armCounts
+	arms := listArms(block, &buffer)
+	for _, arm := range arms {
+		successes, courses := float64(block.Responders[arm.therapy]), arm.courses
+		failures, otherCourses := courses-successes, float64(getCourseCount(packet, arm.therapy)-1)
+		c, weight := &g.cells[arm.therapy], 1/(1+float64(WorkingCorrelation*otherCourses))
 		square := weight * weight
 		c.courses += convertToFixed(weight * courses)
 		c.successes += convertToFixed(weight * successes)
@@ -70,21 +85,20 @@ func (g *groupSums) addBlock(block, packet *evidence.Packet) {
 		pairs := square * courses * (courses - 1)
 		c.squaredPairs += convertToFixed(pairs * pairs)
 	}
-	g.addComparisons(block)
-	g.addConcentrations(block)
+	g.addComparisons(block, arms)
+	g.addConcentrations(arms)
 }
 
 // addComparisons replaces the strata of block by one virtual stratum with about their overlaps, and adds
 // its generalized least squares information, with the stratum's own level eliminated.
-func (g *groupSums) addComparisons(block *evidence.Packet) {
+func (g *groupSums) addComparisons(block *evidence.Packet, arms []armCounts) {
 	var therapies [document.MaxTherapyCount]uint8
 	var counts, overlaps, scores [document.MaxTherapyCount]float64
 	size := 0
-	for therapy, overlap := range block.Overlap {
-		// The overlap of a remainder is a difference of rounded values, so it can be positive without a course.
-		if courseCount := getCourseCount(block, therapy); overlap > 0 && courseCount > 0 {
-			therapies[size] = uint8(therapy) //nolint:gosec // therapy is below document.MaxTherapyCount.
-			counts[size], overlaps[size] = float64(courseCount), float64(overlap)/evidence.StratumScale
+	for _, arm := range arms {
+		if arm.overlap > 0 {
+			therapies[size] = uint8(arm.therapy) //nolint:gosec // therapy is below document.MaxTherapyCount.
+			counts[size], overlaps[size] = arm.courses, arm.overlap
 			size++
 		}
 	}

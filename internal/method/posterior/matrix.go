@@ -14,19 +14,43 @@ func newMatrix(rowCount, columnCount int) matrix {
 
 // factorize replaces the lower triangle by its Cholesky factor. minPivot is a floor for each squared diagonal element.
 // Noise or inconsistent counts can leave m indefinite. A row's elements then use no more than its variance, which keeps the factor bounded.
+// It goes by columns, whose elements do not depend on each other. Until its own column, a diagonal element holds the remaining variance.
 func (m matrix) factorize(minPivot float64) {
 	for index, row := range m {
-		remaining := max(row[index], 0)
-		for column := range index {
-			element := (row[column] - computeDot(row[:column], m[column])) / m[column][column]
-			if square := float64(element * element); square <= remaining {
-				row[column], remaining = element, remaining-square
-			} else {
-				row[column], remaining = math.Copysign(math.Sqrt(remaining), element), 0
+		row[index] = max(row[index], 0)
+	}
+	for column, pivotRow := range m {
+		pivot := math.Sqrt(max(pivotRow[column], minPivot))
+		pivotRow[column] = pivot
+		var dots [dotBatchSize]float64
+		for first := column + 1; first < len(m); first += dotBatchSize {
+			rows := m[first:min(first+dotBatchSize, len(m))]
+			computeDots(&dots, pivotRow[:column], rows, 0)
+			for offset, row := range rows {
+				element, remaining := (row[column]-dots[offset])/pivot, &row[first+offset]
+				if square := float64(element * element); square <= *remaining {
+					row[column], *remaining = element, *remaining-square
+				} else {
+					row[column], *remaining = math.Copysign(math.Sqrt(*remaining), element), 0
+				}
 			}
 		}
-		row[index] = math.Sqrt(max(remaining, minPivot))
 	}
+}
+
+// dotBatchSize independent sums hide the latency of an addition.
+const dotBatchSize = 4
+
+// computeDots sets dots to the results of computeDot for vector and each of rows, from the index start of the row. rows has 1 to dotBatchSize elements.
+func computeDots(dots *[dotBatchSize]float64, vector []float64, rows matrix, start int) {
+	getRow := func(index int) []float64 { return rows[min(index, len(rows)-1)][start:][:len(vector)] }
+	first, second, third, fourth := getRow(0), getRow(1), getRow(2), getRow(3)
+	var a, b, c, d float64
+	for index, value := range vector {
+		a, b = a+float64(value*first[index]), b+float64(value*second[index])
+		c, d = c+float64(value*third[index]), d+float64(value*fourth[index])
+	}
+	*dots = [dotBatchSize]float64{a, b, c, d}
 }
 
 // The remaining methods require that m is a Cholesky factor.
@@ -64,9 +88,13 @@ func (m matrix) computeInverse() matrix {
 		for row := index + 1; row < len(m); row++ {
 			column[row] = -computeDot(m[row][index:row], column[index:]) / m[row][row]
 		}
-		for other := range index + 1 {
-			inverse[index][other] = computeDot(column[index:], columns[other][index:])
-			inverse[other][index] = inverse[index][other]
+		var dots [dotBatchSize]float64
+		for first := 0; first <= index; first += dotBatchSize {
+			others := columns[first:min(first+dotBatchSize, index+1)]
+			computeDots(&dots, column[index:], others, index)
+			for offset := range others {
+				inverse[index][first+offset], inverse[first+offset][index] = dots[offset], dots[offset]
+			}
 		}
 	}
 	return inverse

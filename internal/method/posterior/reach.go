@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"tolvera.example/oncopool/internal/method/document"
-	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // concentration holds the fixed-point sums that measure how unevenly one therapy was given across the strata of a
@@ -22,40 +21,33 @@ func (c *concentration) computeReach() float64 {
 	return even / (even + max(excess, 0))
 }
 
-// addConcentrations derives each therapy's sum of squares between the strata of block from its overlap.
+// addConcentrations derives each therapy's sum of squares between the strata of a block from its overlap.
 // Chance adds to that sum in proportion to the number of strata, which is estimated from the other therapies.
-func (g *groupSums) addConcentrations(block *evidence.Packet) {
+func (g *groupSums) addConcentrations(arms []armCounts) {
 	var total, squareTotal, betweenTotal float64
-	for therapy := range g.cells {
-		count := float64(getCourseCount(block, therapy))
-		total, squareTotal = total+count, squareTotal+float64(count*count)
+	for _, arm := range arms {
+		total, squareTotal = total+arm.courses, squareTotal+float64(arm.courses*arm.courses)
 	}
-	if total < minConcentrationCourses {
+	if total < minConcentrationCourses || len(arms) == 1 {
 		return
 	}
 	var between [document.MaxTherapyCount]float64
-	for therapy := range g.cells {
-		if count := float64(getCourseCount(block, therapy)); count > 0 {
-			overlap := float64(float64(evidence.GetCount(block.Overlap, therapy)) / evidence.StratumScale)
-			between[therapy] = count*(total-count)/total - overlap
-			betweenTotal += between[therapy]
-		}
+	for index, arm := range arms {
+		between[index] = arm.courses*(total-arm.courses)/total - arm.overlap
+		betweenTotal += between[index]
 	}
-	for therapy := range g.cells {
-		count := float64(getCourseCount(block, therapy))
-		if count == 0 || count == total {
-			continue
-		}
+	for index, arm := range arms {
+		count := arm.courses
 		otherCount := total - count
 		otherShare, otherPurity := otherCount/total, (squareTotal-float64(count*count))/(otherCount*otherCount)
-		otherBetween := betweenTotal - float64(between[therapy]*(1+otherPurity))
+		otherBetween := betweenTotal - float64(between[index]*(1+otherPurity))
 		stratumCount := (otherBetween + stratumPriorWeight*priorStratumCount) /
 			(float64(otherShare*(1-otherPurity)) + stratumPriorWeight)
 		unit := count * otherShare / total
 		chance := float64(unit * min(max(stratumCount, 1), total))
-		c := &g.cells[therapy].concentration
+		c := &g.cells[arm.therapy].concentration
 		c.even += convertToFixed(count * count / total)
-		c.excess += convertToFixed(between[therapy] - chance)
+		c.excess += convertToFixed(between[index] - chance)
 		c.variance += convertToFixed(4 * unit * chance)
 	}
 }
