@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -56,7 +57,8 @@ func TestForecastWarnsBeforeTheBudgetRunsOut(t *testing.T) {
 }
 
 func TestForecastNamesTheReserveOnlyWhileItApplies(t *testing.T) {
-	for spent, isNamed := range map[uint64]bool{700: false, 701: true, 1000: false} {
+	const nearLimit = 10 * withholding.NearLimitPercent
+	for spent, isNamed := range map[uint64]bool{nearLimit: false, nearLimit + 1: true, 1000: false} {
 		if text := computeBudget([]uint64{spent}, 1000, Growth{}).DescribeForecast(); strings.Contains(text, "rare profiles") != isNamed {
 			t.Errorf("%d of 1000 points: got %q", spent, text)
 		}
