@@ -3,7 +3,7 @@
 ## Problem
 
 [Withholding](withheld-packets.md) saves the sites that hold the last 3% of the patients. It cannot save the next ones: answers need their packets, since withheld bounds may total only 5%.
-Without a limit, the five-year study's traffic costs a site of 20,000 patients 38% of its default limit in the first month, 75% in the first year, 104% in two and 123% in three. At 10,000 patients it costs 144% in two years.
+Without a limit, the five-year study's traffic costs a site of 20,000 patients 38% of its default limit in the first month, 75% in the first year, 104% in two and 142% by month 53. At 10,000 patients it costs 144% in two years.
 
 | two years at 20,000 patients, % of the limit | |
 |---|---|

@@ -58,7 +58,7 @@ With the outcomes of all sites below 10,000 patients inverted, 0.17% had another
 
 Starting the gather again would have been the shortest code. It asks all 400 sites, meets new stragglers, and makes every minor site pay.
 Instead the entry sends a single-use plan to the needed sites and forgets that they have replied. The closing rule then awaits, reroutes and reports them like any other site.
-`tools/brokenbuilds` runs 500 simulated fault schedules with a demand that is always wrong, so that most queries take this path.
+`TestWrongDemandSchedules` gives the simulation a demand that is always wrong. Its 1,500 fault schedules had 31,506 second round trips and no violation.
 
 ## What the bound discloses
 

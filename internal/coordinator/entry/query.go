@@ -15,7 +15,7 @@ import (
 // Query is one query in a Machine. Its owner sets the exported fields and calls, in this order:
 //
 //  1. Admit, and waits until IsAdmitted;
-//  2. StateDemand and Start, and meanwhile reads the current roster from the store;
+//  2. Start, and meanwhile reads the current roster from the store;
 //  3. ConfirmRoster;
 //  4. Advance, until the Progress has a result;
 //  5. NewRecord, and saves the record;
@@ -25,13 +25,13 @@ type Query struct {
 	CreatedAt time.Time
 	// MethodVersion is that of answer.Inputs.
 	MethodVersion int
+	// Demand is that of the first requests. It must be zero before method version 4, which cannot record a withheld packet.
+	Demand withholding.Demand
 	// Notify asks the owner to check IsAdmitted or to call Advance. It must not block or call the machine.
 	Notify func()
 
 	submittedAt, admittedAt time.Duration
 	hasCredit, isClosed     bool
-	// demand is that of the first requests.
-	demand withholding.Demand
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
 	phaseTimer
@@ -113,7 +113,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
 		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
-		body:  q.encodeBody(q.demand),
+		body:  q.encodeBody(q.Demand),
 	}
 	m.queries[q.id] = q
 	for index, plan := range planned.plans {

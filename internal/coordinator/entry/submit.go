@@ -99,7 +99,7 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	if q.Timeout < minTimeout {
 		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", q.Timeout.Milliseconds(), minTimeout.Milliseconds())
 	} else {
-		q.StateDemand(e.Catalogs.GetEstimator(e.Mirror.GetRoster()))
+		q.Demand = e.stateDemand(q)
 		e.runLocked(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
 		startError = e.confirmRoster(ctx, q)
 	}

@@ -11,15 +11,16 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// StateDemand lets the sites withhold the new packets that q probably does not need. Method versions before 4 cannot record
-// a withheld packet, so they need all. It does not use the machine, so it may run beside its calls.
-func (q *Query) StateDemand(estimator *coverage.Estimator) {
-	if q.MethodVersion == 0 || q.MethodVersion >= answer.MethodVersion4 {
-		q.demand = estimator.StateDemand(coverage.NewLookup(q.Profile, q.Definition))
+// stateDemand returns the Demand of q. It does not use the machine.
+func (e *Entry) stateDemand(q *Query) withholding.Demand {
+	if q.MethodVersion < answer.MethodVersion4 {
+		return withholding.Demand{}
 	}
+	return e.Catalogs.GetEstimator(e.Mirror.GetRoster()).StateDemand(coverage.NewLookup(q.Profile, q.Definition))
 }
 
 // isSuperseded reports whether an encoded reply to the request with requestIndex is no packet, and the site has been asked again since.
@@ -30,7 +31,7 @@ func (s *siteInbox) isSuperseded(requestIndex int, data []byte) bool {
 // acceptWithheld returns an error if a site withholds a packet that q demanded. It ensures that no site is asked a third time.
 func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 	site := &q.sites[siteIndex]
-	isDemanded := !q.demand.IsCommon || site.firstRequestIndex > 0
+	isDemanded := !q.Demand.IsCommon || site.firstRequestIndex > 0
 	if reply.IsWithheld() && isDemanded {
 		return errors.New("the site withheld a packet that the request demanded")
 	}
@@ -45,7 +46,7 @@ func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 // reviseWithheld asks again for the withheld packets that q needs after decision, and reports whether it changed the state of a site.
 // Such a site has not replied any more, so the closing rule awaits, reroutes and reports it like any other.
 func (m *Machine) reviseWithheld(q *Query, decision *answer.Decision, now time.Duration) (isChanged bool) {
-	if !q.demand.IsCommon {
+	if !q.Demand.IsCommon {
 		return false
 	}
 	revision := q.gather.ReviseWithheld(decision)

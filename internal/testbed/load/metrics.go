@@ -17,12 +17,13 @@ const scrapeTimeout = 2 * time.Second
 const (
 	askMetric         = "oncopool_site_asks_total"
 	repeatedAskMetric = "oncopool_site_repeated_asks_total"
+	secondRoundMetric = "oncopool_second_round_queries_total"
 	cpuMetric         = "process_cpu_seconds_total"
 	memoryMetric      = "process_resident_memory_bytes"
 )
 
-// askCounts are the coordinators' counters of requests to sites.
-type askCounts struct{ total, repeated float64 }
+// askCounts are the coordinators' counters of requests to sites, and of the queries that asked again for a withheld packet.
+type askCounts struct{ total, repeated, secondRound float64 }
 
 // nodeMetrics holds each counter and gauge of a node, summed over its labels.
 type nodeMetrics map[string]float64
@@ -80,6 +81,7 @@ func compareScrapes(nodes []manifest.Node, before, after []nodeMetrics) (asks as
 		}
 		asks.total += last[askMetric] - first[askMetric]
 		asks.repeated += last[repeatedAskMetric] - first[repeatedAskMetric]
+		asks.secondRound += last[secondRoundMetric] - first[secondRoundMetric]
 		if isRemote(&nodes[index]) {
 			remoteUsage = append(remoteUsage, &processUsage{&nodes[index], first[cpuMetric], last[cpuMetric], max(first[memoryMetric], last[memoryMetric])})
 		}

@@ -57,6 +57,7 @@ type Report struct {
 	Usage             map[string]RoleUsage `json:"usage"`
 	SiteAskCount      float64              `json:"site_ask_count"`
 	RepeatedAskCount  float64              `json:"repeated_ask_count"`
+	SecondRoundCount  float64              `json:"second_round_count"`
 	DownNodes         []string             `json:"down_nodes"`
 
 	Cost  Cost         `json:"cost"`
@@ -113,7 +114,7 @@ func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Re
 		TokenCount: run.tokenCount, Cost: newCost(result), Breakdowns: run.listBreakdowns(windowLength),
 		WaitingShare: run.computeWaitingShare(),
 		Misses:       map[string]int{MissError: 0, MissBudgetRefusal: 0, MissNeedlessEscalation: 0}, Errors: map[string]int{},
-		Usage: run.usage, SiteAskCount: run.asks.total, RepeatedAskCount: run.asks.repeated, DownNodes: run.DownNodes,
+		Usage: run.usage, SiteAskCount: run.asks.total, RepeatedAskCount: run.asks.repeated, SecondRoundCount: run.asks.secondRound, DownNodes: run.DownNodes,
 		Check: CheckSummary{
 			RereadCount: len(result.Verdicts), HasCaseFiles: result.HasCaseFiles, OmittedShare: result.OmittedShare,
 			Seconds: result.Elapsed.Seconds(), Violations: result.Violations,

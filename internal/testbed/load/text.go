@@ -30,6 +30,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	if r.SiteAskCount > 0 {
 		fmt.Fprintf(&text, "%.0f requests to sites, of which %.0f (%.2f%%) were repeats.\n", r.SiteAskCount, r.RepeatedAskCount, 100*r.RepeatedAskCount/r.SiteAskCount)
+		fmt.Fprintf(&text, "%.0f queries asked again for a withheld packet.\n", r.SecondRoundCount)
 	}
 	r.Cost.writeText(&text, r.Check.HasCaseFiles)
 	r.writeUsageTable(&text)

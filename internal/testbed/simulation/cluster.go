@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -27,6 +28,8 @@ const (
 // cluster is the hosts of one simulation, and what its clients have seen.
 type cluster struct {
 	*simulator
+	// forcedDemand, unless it is zero, replaces the entries' estimates.
+	forcedDemand withholding.Demand
 	hosts        []*host
 	storeNames   []string
 	stores       []*storeNode

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -267,7 +268,7 @@ func (c *coordinatorProcess) answerQuery(t *task, submitted backend.Query) (*ans
 		return nil, errors.New("no credit")
 	}
 	write := c.store.Begin(ctx, answerKeyPrefix+q.ID)
-	q.StateDemand(coverage.NewEstimator(c.roster, c.catalogs))
+	q.Demand = cmp.Or(c.cluster.forcedDemand, coverage.NewEstimator(c.roster, c.catalogs).StateDemand(coverage.NewLookup(q.Profile, q.Definition)))
 	c.entry.Start(q, c.roster, c.getTime())
 	if err := c.confirmRoster(q); err != nil {
 		return nil, err
