@@ -49,12 +49,12 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 	return &resolved
 }
 
-// rankMember is lowest for the site that gives the answer most: a packet, possible patients, an abstention.
+// rankMember is lowest for the site that gives the answer most: a packet, a withheld one, possible patients, an abstention.
 // Among the unheard sites a possible reply comes first, and then a retry.
 func rankMember(site *evidence.SiteResult) int {
 	mayHoldCases, isShed := getMaxPatientCount(site) > 0, site.Reason == evidence.ReasonShed
 	return slices.Index([]bool{
-		site.State == evidence.Included, mayHoldCases && site.CanReply, mayHoldCases && isShed, mayHoldCases,
+		site.State == evidence.Included, site.IsWithheld(), mayHoldCases && site.CanReply, mayHoldCases && isShed, mayHoldCases,
 		site.State == evidence.Abstained, site.CanReply, isShed, true,
 	}, true)
 }
@@ -70,19 +70,19 @@ func getMaxPatientCount(site *evidence.SiteResult) int32 {
 // countUncoveredPatients returns the patients of site that its duplicate counted, which ranks before it, does not have.
 // An unheard site keeps its own state and reason if that is most of its bound, or if a retry could hear it.
 func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool) (uncoveredCount int32, canStandFor bool) {
-	switch site.State {
-	case evidence.Included:
+	bound := getMaxPatientCount(site)
+	switch {
+	case site.State == evidence.Included:
 		return countSurplusCourses(&site.Packet, &counted.Packet), true
-	case evidence.Abstained:
-		// A withheld packet keeps its bound, so that the entry can still ask for it.
-		return 0, counted.IsHeard() && !site.IsWithheld()
+	case site.IsHeard() && !site.IsWithheld():
+		return 0, counted.IsHeard()
 	}
 	// The bound of an exact copy exceeds the packet only by its rounding, unless the sites' privacy rules omit different patients.
-	if isExactCopy && counted.State == evidence.Included && site.Bound <= evidence.RoundUpToStep(int(counted.Packet.PatientCount)) {
+	if isExactCopy && counted.State == evidence.Included && bound <= evidence.RoundUpToStep(int(counted.Packet.PatientCount)) {
 		return 0, true
 	}
-	uncoveredCount = max(site.Bound-getMaxPatientCount(counted), 0)
-	return uncoveredCount, uncoveredCount == 0 || 2*uncoveredCount <= site.Bound && site.Reason != evidence.ReasonShed && site.Bound < evidence.UnknownBound
+	uncoveredCount = max(bound-getMaxPatientCount(counted), 0)
+	return uncoveredCount, uncoveredCount == 0 || 2*uncoveredCount <= bound && site.Reason != evidence.ReasonShed && bound < evidence.UnknownBound
 }
 
 // countSurplusCourses returns the courses of packet, by therapy and outcome, that larger lacks beyond their noise.

@@ -16,6 +16,7 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 	inverted := newReply(60)
 	inverted.Packet.Responders, inverted.Packet.NonResponders = []int32{0, 30}, []int32{30, 0}
 	offline, shed := &evidence.Reply{Reason: evidence.ReasonOffline}, &evidence.Reply{Reason: evidence.ReasonShed}
+	withheld := &evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: 4}
 	pair, chain := [][]int{{1}, {0}, nil}, [][]int{{1}, {0, 2}, {1}}
 	for _, test := range []struct {
 		name       string
@@ -36,6 +37,9 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 		{"the rest of a late duplicate is awaited", pair, []*evidence.Reply{newReply(40), nil, newReply(0)}, []int32{40, 80, 0}, "[40//0 0/duplicate/40 0//0]", 0.75, true},
 		{"a shed site stays shed", pair, []*evidence.Reply{newReply(40), shed, newReply(0)}, []int32{40, 80, 0}, "[40//0 0/shed/80 0//0]", 0.6, false},
 		{"packets of other patients", pair, []*evidence.Reply{newReply(60), inverted, newReply(0)}, []int32{64, 64, 0}, "[60//0 0/duplicate/60 0//0]", 0.7, false},
+		{"a packet covers a withheld copy", pair, []*evidence.Reply{withheld, newReply(4), newReply(0)}, []int32{4, 4, 0}, "[0/duplicate/0 4//0 0//0]", 1, false},
+		{"an offline copy hides no withheld packet", pair, []*evidence.Reply{offline, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/duplicate/0 0/withheld/4 0//0]", 0.95, false},
+		{"two withheld copies count once", pair, []*evidence.Reply{withheld, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/withheld/4 0/duplicate/0 0//0]", 0.95, false},
 		{"both ends of a chain count", chain, []*evidence.Reply{newReply(60), newReply(0), newReply(60)}, []int32{64, 0, 64}, "[60//0 0/duplicate/0 60//0]", 1, false},
 	} {
 		const otherSiteCount = 10
@@ -62,7 +66,7 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 		if err := json.Unmarshal(record.AnswerJSON(), &document); err != nil {
 			t.Fatal(err)
 		}
-		namesHolder := slices.ContainsFunc(slices.Concat(document.Refused, document.Missing), func(site client.UnheardSite) bool { return site.MayHoldCases })
+		namesHolder := document.WithheldSiteCount > 0 || slices.ContainsFunc(slices.Concat(document.Refused, document.Missing), func(site client.UnheardSite) bool { return site.MayHoldCases })
 		if namesHolder != (test.coverage < 1) {
 			t.Errorf("%s: may_hold_cases is %v at the coverage %v", test.name, namesHolder, test.coverage)
 		}
