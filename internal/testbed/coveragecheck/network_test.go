@@ -135,7 +135,7 @@ func (n *testNetwork) decideWithout(profileIndex int, offlineIndexes []int) (dec
 	if trueCoverage = 1; totalCount > 0 {
 		trueCoverage = float64(heardCount) / float64(totalCount)
 	}
-	return answer.Decide(&answer.Inputs{Profile: n.profiles[profileIndex], Therapies: n.definition.Therapies, Sites: results}), trueCoverage, packetCount
+	return answer.Decide(&answer.Inputs{Profile: n.profiles[profileIndex], Therapies: n.definition.ListAssessedRows(n.profiles[profileIndex]), Sites: results}), trueCoverage, packetCount
 }
 
 // drawProfile returns a canonical profile with some of the attributes of a random course.

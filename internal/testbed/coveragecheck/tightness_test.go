@@ -28,14 +28,15 @@ var (
 // requireTightBound takes 2% of the sites offline. Under 0.5% of the answers with a true coverage of
 // at least 0.95 may then escalate for coverage, for each endpoint. So that profiles that nobody
 // holds cannot dilute that share, it must also hold among the answers with enough packets for figures.
-func (n *testNetwork) requireTightBound(t *testing.T) {
+// It asks the -queries profiles from firstIndex on.
+func (n *testNetwork) requireTightBound(t *testing.T, firstIndex int) {
 	t.Helper()
 	const outagesPerQuery, offlineShare, minTrueCoverage, maxNeedlessShare = 25, 0.02, 0.95, 0.005
 	random, offlineCount := rand.New(rand.NewPCG(1, 1)), int(math.Round(offlineShare*float64(len(n.sites))))
 	for endpointIndex, endpoint := range endpoints {
 		var all, withPackets struct{ coveredCount, needlessCount int }
 		answerCount, escalationCount, requiredCount := 0, 0, 0
-		for profileIndex := endpointIndex; profileIndex < len(n.profiles); profileIndex += len(endpoints) {
+		for profileIndex := firstIndex + endpointIndex; profileIndex < firstIndex+*queryCount; profileIndex += len(endpoints) {
 			for range outagesPerQuery {
 				decision, trueCoverage, packetCount := n.decideWithout(profileIndex, random.Perm(len(n.sites))[:offlineCount])
 				if answerCount++; decision.EvidenceCoverage > trueCoverage {
@@ -62,7 +63,6 @@ func (n *testNetwork) requireTightBound(t *testing.T) {
 			t.Errorf("%s: expected a needless share under %v", endpoint, maxNeedlessShare)
 		}
 	}
-	n.logCatalogSizes(t)
 }
 
 func (n *testNetwork) logCatalogSizes(t *testing.T) {
@@ -86,17 +86,22 @@ func TestBoundIsTightOnSyntheticSites(t *testing.T) {
 	sites := require.Value(synth.NewNetwork(synth.Options{
 		SiteCount: *syntheticSiteCount, RegionCount: 30, Seed: 1, MaxCaseCount: *syntheticMaxCaseCount, HasTestResults: true,
 	})).Sites
-	network, traffic := &testNetwork{definition: definition.DefaultDefinition()}, synth.NewTraffic(1)
-	traffic.FirstSeenShare = 0.3
-	for index := range *queryCount {
-		drawn := traffic.DrawQuery().Profile
-		drawn.Endpoint = endpoints[index%len(endpoints)]
-		network.profiles = append(network.profiles, drawn)
+	network := &testNetwork{definition: definition.DefaultDefinition()}
+	for _, shares := range []synth.NamedShares{{}, {Regimen: 1, After: 0.3, ECOG: 0.1}} {
+		traffic := synth.NewTraffic(1)
+		traffic.FirstSeenShare, traffic.NamedShares = 0.3, shares
+		for index := range *queryCount {
+			drawn := traffic.DrawQuery().Profile
+			drawn.Endpoint = endpoints[index%len(endpoints)]
+			network.profiles = append(network.profiles, drawn)
+		}
 	}
 	network.buildSites(t, len(sites), func(index int) siteInput {
-		return siteInput{courses: synth.KeepClassLevel(sites[index].ListCourses(0)), maxKeyCount: evidence.MaxTableKeyCount}
+		return siteInput{courses: sites[index].ListCourses(0), maxKeyCount: evidence.MaxTableKeyCount}
 	})
-	network.requireTightBound(t)
+	t.Run("classes", func(t *testing.T) { network.requireTightBound(t, 0) })
+	t.Run("regimens", func(t *testing.T) { network.requireTightBound(t, *queryCount) })
+	network.logCatalogSizes(t)
 }
 
 func TestBoundIsTightOnTCGA(t *testing.T) {
@@ -116,5 +121,6 @@ func TestBoundIsTightOnTCGA(t *testing.T) {
 	network.buildSites(t, len(exports), func(index int) siteInput {
 		return siteInput{courses: exports[index], maxKeyCount: evidence.MaxTableKeyCount}
 	})
-	network.requireTightBound(t)
+	network.requireTightBound(t, 0)
+	network.logCatalogSizes(t)
 }
