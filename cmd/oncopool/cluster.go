@@ -140,7 +140,7 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	flags.DurationVar(&options.MaxRegionRTT, "max-region-rtt", 0, "round trip between the most distant regions")
 	flags.Float64Var(&options.OfflineShare, "offline-share", 0, "share of sites that are stopped after they register")
 	flags.IntVar(&options.SiteProcs, "site-procs", options.SiteProcs, "GOMAXPROCS of each site; 0 uses every core")
-	flags.IntVar(&options.CoordinatorProcs, "coordinator-procs", options.CoordinatorProcs, "GOMAXPROCS of each coordinator")
+	flags.IntVar(&options.CoordinatorProcs, "coordinator-procs", options.CoordinatorProcs, "GOMAXPROCS of each coordinator; an entry of a tier gets twice as many")
 	flags.IntVar(&options.StoreProcs, "store-procs", options.StoreProcs, "GOMAXPROCS of each store node")
 	flags.BoolVar(&options.IsUnpinned, "unpinned", false, "do not give each region its own cores")
 	return &options

@@ -12,10 +12,11 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 // newMeshNode connects a mesh.Node to sockets until ctx is done. s must be complete before the node gets a topology.
-func (s *services) newMeshNode(ctx context.Context) *mesh.Node {
+func (s *services) newMeshNode(ctx context.Context, witnesses liveness.Asker) *mesh.Node {
 	startedAt := time.Now()
 	return mesh.NewNode(mesh.Options{
 		Name: s.endpoint.Credentials.Identity().Name, GetTime: func() time.Duration { return time.Since(startedAt) + 1 },
@@ -25,6 +26,7 @@ func (s *services) newMeshNode(ctx context.Context) *mesh.Node {
 		RunAfter:    func(delay time.Duration, work func()) { time.AfterFunc(delay, work) },
 		AcceptRelay: func(name string, conn mesh.Conn) transport.Handler { return s.entry.AcceptRelay(name, conn) },
 		AcceptEntry: s.acceptEntry,
+		Witnesses:   witnesses,
 		ServeCall:   s.servePeerCall,
 		ServeRequest: func(payload []byte, age time.Duration, respond func(mesh.Response)) func() {
 			return s.startForwarded(ctx, payload, age, respond)

@@ -60,7 +60,7 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	identity, heldRegions := runtime.Endpoint.Credentials.Identity(), mapHeldRegions(runtime.Network)
 	peers := listPeers(runtime.Network, heldRegions)
 	s := &services{endpoint: runtime.Endpoint, mirror: roster.NewMirror(store, runtime.Definition, runtime.Logger), wrapSiteHandler: runtime.WrapSiteHandler}
-	s.mesh = s.newMeshNode(ctx)
+	s.mesh = s.newMeshNode(ctx, store)
 	s.attestationRelay = attestations.NewRelay()
 	s.prober = &probe.Prober{Name: identity.Name, Mesh: s.mesh}
 	s.relay = relay.New(relay.Options{

@@ -77,7 +77,7 @@ func (n *benchmarkNetwork) runQuery(b *testing.B, interval time.Duration) {
 	require.NoError(b, n.Admit(q, n.now))
 	n.Start(q, n.sites, n.now)
 	n.ConfirmRoster(q, n.sites, n.now)
-	progress, message := n.Advance(q, 0, n.now), make([]byte, 0, 4096)
+	progress, message := n.advanceQuery(q, n.now), make([]byte, 0, 4096)
 	for index, relay := range n.relays {
 		n.now, isNotified = n.now+interval, false
 		message = wire.AppendResponse(message[:0], &wire.Response{QueryID: q.id, RequestIndex: uint64(index), ScatterID: 1, Items: n.items[index]})
@@ -85,12 +85,12 @@ func (n *benchmarkNetwork) runQuery(b *testing.B, interval time.Duration) {
 			b.Fatal(err)
 		}
 		if progress.WakeAt != 0 && (isNotified || n.now >= progress.WakeAt) {
-			progress = n.Advance(q, 0, n.now)
+			progress = n.advanceQuery(q, n.now)
 		}
 	}
 	for progress.WakeAt != 0 {
 		n.now = progress.WakeAt
-		progress = n.Advance(q, 0, n.now)
+		progress = n.advanceQuery(q, n.now)
 	}
 	if n.Finish(q, n.now); progress.ClosedBy == "" {
 		b.Fatalf("the query did not close: %+v", progress)
@@ -108,4 +108,13 @@ func BenchmarkGather(b *testing.B) {
 			}
 		})
 	}
+}
+
+// advanceQuery is Advance with the owner's response to NeedsDecision.
+func (m *Machine) advanceQuery(q *Query, now time.Duration) Progress {
+	if progress := m.Advance(q, 0, now); !progress.NeedsDecision {
+		return progress
+	}
+	q.PrepareDecision()
+	return m.Advance(q, 0, now)
 }

@@ -17,6 +17,8 @@ type Progress struct {
 	WakeAt time.Duration
 	// NeedsRoster asks the owner to call ConfirmRoster with a new read of the roster, and then Advance.
 	NeedsRoster bool
+	// NeedsDecision asks the owner to call Query.PrepareDecision, and then Advance.
+	NeedsDecision bool
 	// ClosedBy is set if the query has an answer.
 	ClosedBy string
 	// Err says why no answer may be saved: a retry could give another.
@@ -66,11 +68,17 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if q.isReceivingBacklog(now) {
 		return Progress{WakeAt: min(q.nextReplyDueAt, q.getDeadline())}
 	}
+	if q.isSurveyPremature(now) {
+		return Progress{WakeAt: min(q.nextSurveyAt, q.getDeadline())}
+	}
 	m.mergeReplies(q)
 	if len(q.unconfirmed) > 0 {
 		return Progress{NeedsRoster: true}
 	}
 	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
+	if q.isDecisionPrepared = progress.NeedsDecision; progress.NeedsDecision {
+		return progress
+	}
 	if progress.WakeAt == 0 {
 		q.isClosed = true
 		delete(m.queries, q.id)
@@ -127,6 +135,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 	// A load balancer retries only a prompt refusal at another coordinator.
 	sites.canChange = sites.canChange && !m.hasLostQuorum(now)
 	q.expectedReplyCount = q.repliedCount + sites.unresolvedCount
+	q.surveyedCount, q.nextSurveyAt = sites.unresolvedCount, now+q.getSurveyInterval(sites.unresolvedCount)
 	return sites
 }
 

@@ -39,6 +39,8 @@ type Machine struct {
 	losses              lossHistory
 	// suspendedAt is the time of the last Suspend, or 0.
 	suspendedAt time.Duration
+	// entryCount is that of the topology.
+	entryCount int
 	// loadedEntryCount is the recent number of gathers that the relays received for each one of this entry.
 	loadedEntryCount float64
 	// rerouteBudget limits the requests to further relays without spare credit.
@@ -114,7 +116,7 @@ func NewMachine(settings Settings, peers []Peer) *Machine {
 	m := &Machine{Settings: settings, queries: map[uint64]*Query{}}
 	m.sitesByName = map[string]*siteTracker{}
 	m.SetPeers(peers)
-	m.loadedEntryCount = float64(m.peerCount)
+	m.SetEntryCount(m.peerCount)
 	return m
 }
 
@@ -175,7 +177,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		m.rerouteBudget.RecordResponse()
 		if response.RoundInterval != source.roundInterval {
 			source.roundInterval = response.RoundInterval
-			source.sender.SetPacing(wire.NewPacing(response.RoundInterval))
+			source.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(response.RoundInterval, m.entryCount, m.getLead(source))))
 		}
 		if q := m.queries[response.QueryID]; q != nil {
 			return m.addResponse(q, source, &response, now)

@@ -57,8 +57,13 @@ type scatter struct {
 	isWaiting bool
 	// hasSecondRequests is set once a site has been asked again for a packet that it withheld.
 	hasSecondRequests bool
+	// isDecisionPrepared is set if the last survey led to Progress.NeedsDecision. The next one decides by itself, if it must.
+	isDecisionPrepared bool
 	// expectedReplyCount is the number of sites that were not offline at the last survey.
 	expectedReplyCount int
+	// surveyedCount of those had not replied, which makes the next survey due at nextSurveyAt.
+	surveyedCount int
+	nextSurveyAt  time.Duration
 	// boundRequestCount requests for bounds have been sent, and another may follow at nextBoundRequestAt.
 	boundRequestCount  int
 	nextBoundRequestAt time.Duration
@@ -101,6 +106,9 @@ func (q *Query) getDeadline() time.Duration { return q.submittedAt + gather.GetD
 func (q *Query) hasTimeForLateSites() bool {
 	return gather.GetDeadline(q.Timeout) >= max(gather.MinSiteTimeout, q.MinGatherTime)
 }
+
+// PrepareDecision computes what the next Advance needs unless a further reply arrives. It may run beside the machine's calls.
+func (q *Query) PrepareDecision() { q.gather.PrepareDecision() }
 
 // NewRecord renders the answer of a closed query. It does not use the machine, so it may run beside its calls.
 func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewRecord(closedBy) }

@@ -153,6 +153,8 @@ func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct
 	for {
 		sinceOutage := e.Mirror.GetTimeSinceOutage()
 		switch progress := callMachine(e, func(now time.Duration) Progress { return e.machine.Advance(q, now-sinceOutage, now) }); {
+		case progress.NeedsDecision:
+			q.PrepareDecision()
 		case progress.NeedsRoster:
 			if err := e.confirmRoster(ctx, q); err != nil {
 				return "", err

@@ -18,8 +18,10 @@ func (m *Machine) Suspend(now time.Duration) {
 	}
 }
 
-// SetEntryCount takes the number of entries that share the network's load, until the relays' responses show it.
-func (m *Machine) SetEntryCount(entryCount int) { m.loadedEntryCount = float64(entryCount) }
+// SetEntryCount takes the number of entries that share the network's load.
+func (m *Machine) SetEntryCount(entryCount int) {
+	m.entryCount, m.loadedEntryCount = entryCount, float64(entryCount)
+}
 
 // GetHealth returns what other coordinators need to choose an entry.
 func (m *Machine) GetHealth(now time.Duration) mesh.Health {

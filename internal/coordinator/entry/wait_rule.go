@@ -31,11 +31,13 @@ func (q *Query) hasOnlyStragglers(now time.Duration) bool {
 	return true
 }
 
+// mayOmitStragglers reports whether a decision could end the first round early.
+func (q *Query) mayOmitStragglers(sites *survey, now time.Duration) bool {
+	return !q.hasSecondRequests && gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) && q.hasOnlyStragglers(now)
+}
+
 // closeWithoutStragglers returns the closed_by of an answer that need not wait for the end of the first round, or "".
-func (q *Query) closeWithoutStragglers(sites *survey, now time.Duration) string {
-	if q.hasSecondRequests || !gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) || !q.hasOnlyStragglers(now) {
-		return ""
-	}
+func (q *Query) closeWithoutStragglers() string {
 	decision, closedBy := q.gather.TryClose(false)
 	if !q.gather.CanOmitStragglers(decision, closedBy) {
 		return ""
@@ -64,8 +66,16 @@ func (q *Query) isReceivingBacklog(now time.Duration) bool {
 
 func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
-	if firstRoundEndsAt := max(sites.firstRoundEndsAt, q.getOverdueTime()); now < min(firstRoundEndsAt, deadline) {
-		if closedBy := q.closeWithoutStragglers(&sites, now); closedBy != "" {
+	firstRoundEndsAt := max(sites.firstRoundEndsAt, q.getOverdueTime())
+	isFirstRound := now < min(firstRoundEndsAt, deadline)
+	if isFirstRound && !q.mayOmitStragglers(&sites, now) {
+		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}
+	}
+	if !q.isDecisionPrepared && q.gather.IsDecisionOutdated() {
+		return Progress{NeedsDecision: true}
+	}
+	if isFirstRound {
+		if closedBy := q.closeWithoutStragglers(); closedBy != "" {
 			return Progress{ClosedBy: closedBy}
 		}
 		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}

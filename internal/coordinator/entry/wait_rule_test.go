@@ -66,7 +66,7 @@ func TestFirstRoundOmitsOnlyStragglersThatCannotMatter(t *testing.T) {
 			response := &wire.Response{QueryID: q.id, RequestIndex: uint64(index), ScatterID: 1, Items: items}
 			require.NoError(t, n.Receive(sent.relay, wire.KindResponse, wire.AppendResponse(nil, response), now))
 		}
-		if progress := n.Advance(q, 0, now); (progress.ClosedBy != "") != test.expectsClose || progress.Err != nil {
+		if progress := n.advanceQuery(q, now); (progress.ClosedBy != "") != test.expectsClose || progress.Err != nil {
 			t.Errorf("%s: progress = %+v; expected a close: %t", test.name, progress, test.expectsClose)
 		}
 	}

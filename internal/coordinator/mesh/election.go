@@ -1,9 +1,17 @@
 package mesh
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// Each coordinator decides alone whether it is an entry, from the entries that have dialed it. Any number of entries
-// is safe, so they need no agreement: too many cost only connections, and too few only capacity.
+	"tolvera.example/oncopool/internal/store/liveness"
+)
+
+// Each coordinator decides alone whether it is an entry. Any number of entries is safe, so they need no agreement:
+// too many cost only connections, and too few only capacity.
+//
+// A coordinator becomes one only if the witnesses report better ones as down. A slow entry must not be
+// replaced, because the handshakes of its successors would add to the load that has made it slow.
 
 const (
 	// startupDelay is the time that the entries get to dial a new process, or to read the first topology with a tier.
@@ -16,6 +24,7 @@ const (
 type election struct {
 	// shortageSince is 0 while enough entries of lower rank respond.
 	shortageSince time.Duration
+	witnesses     liveness.Tally
 }
 
 // IsEntry reports whether the coordinator takes queries itself, and so has a view of the whole network.
@@ -29,11 +38,12 @@ func (n *Node) decideIsEntry(topology *Topology, now time.Duration) bool {
 	if !topology.hasTier() || rank < topology.entryCount {
 		return true
 	}
-	respondingCount, readyCount := n.entries.countBelowRank(topology, rank, now)
+	respondingNames, readyCount := n.entries.listBelowRank(topology, rank, now)
 	if n.IsEntry() {
+		n.shortageSince = 0
 		return readyCount < topology.entryCount
 	}
-	missingCount := topology.entryCount - respondingCount
+	missingCount := topology.entryCount - len(respondingNames)
 	if missingCount <= 0 {
 		n.shortageSince = 0
 		return false
@@ -43,9 +53,24 @@ func (n *Node) decideIsEntry(topology *Topology, now time.Duration) bool {
 	}
 	// The candidates take turns, missingCount at a time. The more entries remain, the longer a restart may take.
 	turnCount := 1 + (rank-topology.entryCount)/missingCount
-	if now < n.shortageSince+time.Duration(turnCount*(1+respondingCount))*promotionStep {
+	if now < n.shortageSince+time.Duration(turnCount*(1+len(respondingNames))-1)*promotionStep {
 		return false
 	}
-	n.shortageSince = 0
-	return true
+	silentNames := slices.DeleteFunc(slices.Clone(topology.ranking[:rank]), func(name string) bool { return slices.Contains(respondingNames, name) })
+	return rank-n.countDown(silentNames, now) < topology.entryCount
+}
+
+// countDown returns how many of names the witnesses have reported as down, and asks them again.
+func (n *Node) countDown(names []string, now time.Duration) (downCount int) {
+	n.Witnesses.AskWitnesses(names, func(report liveness.Report) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.witnesses.Add(report, now)
+	})
+	for _, name := range names {
+		if n.witnesses.IsDown(name, now) {
+			downCount++
+		}
+	}
+	return downCount
 }

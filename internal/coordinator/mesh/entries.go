@@ -111,19 +111,19 @@ func (n *Node) receiveStatus(source *entryConn, payload []byte) error {
 	return nil
 }
 
-// countBelowRank counts the responding entries whose rank is lower than rank, and the ready ones among them.
-func (t *entryTable) countBelowRank(topology *Topology, rank int, now time.Duration) (respondingCount, readyCount int) {
+// listBelowRank returns the responding entries whose rank is lower than rank, and counts the ready ones among them.
+func (t *entryTable) listBelowRank(topology *Topology, rank int, now time.Duration) (names []string, readyCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, conn := range t.conns {
 		if conn.isResponding(now) && conn.status.IsEntry && topology.getRank(conn.name) < rank {
-			respondingCount++
+			names = append(names, conn.name)
 			if conn.status.IsReady {
 				readyCount++
 			}
 		}
 	}
-	return respondingCount, readyCount
+	return names, readyCount
 }
 
 // listUsable returns the responding entries, except for any that the election does not need. A coordinator therefore

@@ -130,6 +130,15 @@ func TestOtherCoordinatorsReplaceLostEntriesUntilTheyReturn(t *testing.T) {
 	}
 }
 
+func TestSlowEntriesAreNotReplaced(t *testing.T) {
+	n := newTieredNetwork()
+	for _, name := range testEntries {
+		n.findNode(name).isPaused, n.findNode(name).isAliveAtStore = true, true
+	}
+	n.runFor(time.Minute)
+	n.requireEntries(t, nil)
+}
+
 func TestCoordinatorThatCallsItselfAnEntryGetsNoRequest(t *testing.T) {
 	n := newTieredNetwork()
 	impostor := n.findNode("r2-c1")

@@ -7,6 +7,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 // testStep is the resolution of a testNetwork's clock, and the time that a message takes.
@@ -42,12 +43,12 @@ type testTimer struct {
 // testNode responds to a forwarded request with its own name, after serviceTime.
 type testNode struct {
 	*Node
-	timers      []testTimer
-	conns       []*testConn
-	health      Health
-	isPaused    bool
-	isFailing   bool
-	serviceTime time.Duration
+	timers                    []testTimer
+	conns                     []*testConn
+	health                    Health
+	isPaused                  bool
+	isFailing, isAliveAtStore bool
+	serviceTime               time.Duration
 	// servedAges holds the age of each request that it was sent.
 	servedAges    []time.Duration
 	canceledCount int
@@ -90,7 +91,7 @@ func (n *testNetwork) newNode(name string) *testNode {
 	}
 	ignoringHandler := transport.Handler{OnClose: func(error) {}, OnMessage: func(transport.Kind, []byte) error { return nil }}
 	node.Node = NewNode(Options{
-		Name: name, GetTime: func() time.Duration { return n.now + clockOffset }, RunAfter: runAfter,
+		Name: name, GetTime: func() time.Duration { return n.now + clockOffset }, RunAfter: runAfter, Witnesses: testWitness{n, runAfter},
 		StartLink: func(peer transport.Peer, accept func(Conn) transport.Handler) Link {
 			dialed := n.newConn(node, n.findNode(peer.Name))
 			runAfter(0, func() { dialed.handler = accept(dialed) })
@@ -105,6 +106,19 @@ func (n *testNetwork) newNode(name string) *testNode {
 		},
 	})
 	return node
+}
+
+// testWitness is a store of one node, to which a paused coordinator is silent unless it isAliveAtStore.
+type testWitness struct {
+	*testNetwork
+	runAfter func(time.Duration, func())
+}
+
+func (w testWitness) AskWitnesses(names []string, onReport func(liveness.Report)) {
+	silentNames := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
+		return !w.findNode(name).isPaused || w.findNode(name).isAliveAtStore
+	})
+	w.runAfter(testStep, func() { onReport(liveness.Report{NodeCount: 1, SilentNames: silentNames}) })
 }
 
 func (n *testNetwork) findNode(name string) *testNode {

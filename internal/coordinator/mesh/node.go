@@ -15,6 +15,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 // The first message on a connection gives its purpose, from kindGathers to kindRequests. A kind outside that range means kindGathers.
@@ -67,6 +68,8 @@ type Options struct {
 	// AcceptRelay and AcceptEntry return the entry's and the relay's handler of a new Conn. Only OnMessage and OnClose are used.
 	AcceptRelay func(name string, conn Conn) transport.Handler
 	AcceptEntry func(conn Conn) transport.Handler
+	// Witnesses says which coordinators are down.
+	Witnesses liveness.Asker
 	// ServeCall returns the result of a peer's Call. It must not block.
 	ServeCall func(kind transport.Kind, request []byte) (any, error)
 	// ServeRequest starts the payload of a peer's Forward, whose timeout began age ago. It must not block. It must call

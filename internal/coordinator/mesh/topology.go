@@ -11,6 +11,7 @@ type Topology struct {
 	positions map[string]position
 	// ranks is empty if every coordinator is an entry. Otherwise the entryCount running ones of the lowest ranks are.
 	ranks      map[string]int
+	ranking    []string
 	entryCount int
 	// mayHaveForwarders is config.Network.MayHaveForwarders.
 	mayHaveForwarders bool
@@ -25,7 +26,7 @@ type position struct {
 // NewTopology returns the topology of network.
 func NewTopology(network *config.Network) *Topology {
 	names, entryCount := network.RankEntries()
-	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, entryCount: entryCount, mayHaveForwarders: network.MayHaveForwarders()}
+	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, ranking: names, entryCount: entryCount, mayHaveForwarders: network.MayHaveForwarders()}
 	for rank, name := range names {
 		t.ranks[name] = rank
 	}

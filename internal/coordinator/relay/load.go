@@ -21,16 +21,34 @@ const (
 	referenceLoad     = 60_000
 	referenceInterval = 10 * time.Millisecond
 	intervalStep      = 10 * time.Millisecond
+	// After idleTime without a gather, a network of twice referenceSiteCount sites or more starts with its longest rounds,
+	// because queueing shows an overload too late. They shorten with startTimeConstant unless replies queue.
+	referenceSiteCount = 400
+	idleTime           = time.Second
+	startTimeConstant  = 2 * time.Second
+	// maxBurstExcess is by how many requests a burst may exceed congestedLoad: 30 queries to referenceSiteCount sites.
+	maxBurstExcess = 30 * referenceSiteCount
 )
 
 // networkLoad estimates the load from the planned gathers. A first-path relay gets one for every query.
 type networkLoad struct {
 	requestsPerSecond float64
-	updatedAt         time.Duration
+	// excessRequestCount is a leaky bucket that drains at congestedLoad. It shows a congestion before the mean does.
+	excessRequestCount   float64
+	siteCount            uint32
+	busySince, updatedAt time.Duration
 }
 
 // recordGather counts a query to siteCount sites.
 func (l *networkLoad) recordGather(siteCount uint32, now time.Duration) {
+	if siteCount == 0 {
+		return
+	}
+	if l.siteCount == 0 || now-l.updatedAt >= idleTime {
+		l.busySince = now
+	}
+	drained := max(l.excessRequestCount-congestedLoad*(now-l.updatedAt).Seconds(), 0)
+	l.siteCount, l.excessRequestCount = siteCount, min(drained+float64(siteCount), 2*maxBurstExcess)
 	decay := math.Exp(-float64(now-l.updatedAt) / float64(loadTimeConstant))
 	l.requestsPerSecond, l.updatedAt = l.requestsPerSecond*decay+float64(siteCount)/loadTimeConstant.Seconds(), now
 }
@@ -38,11 +56,34 @@ func (l *networkLoad) recordGather(siteCount uint32, now time.Duration) {
 // getRoundInterval returns the least time between rounds that the load calls for.
 func (l *networkLoad) getRoundInterval() time.Duration {
 	interval := float64(referenceInterval) * math.Sqrt(l.requestsPerSecond/referenceLoad)
-	return time.Duration(min(interval, float64(wire.MaxRoundInterval))).Truncate(intervalStep)
+	if sizeFactor := l.getSizeFactor(); sizeFactor > 1 {
+		decay := math.Exp(-float64(l.updatedAt-l.busySince) / float64(startTimeConstant))
+		interval = max(interval, float64(l.getMaxRoundInterval())*min(sizeFactor-1, 1)*decay)
+	}
+	return time.Duration(min(interval, float64(l.getMaxRoundInterval()))).Truncate(intervalStep)
+}
+
+// getSizeFactor returns by how much the network exceeds referenceSiteCount, or 1.
+func (l *networkLoad) getSizeFactor() float64 { return max(float64(l.siteCount)/referenceSiteCount, 1) }
+
+// getMaxRoundInterval grows with the square root of the network's size, as the rounds do with the load.
+func (l *networkLoad) getMaxRoundInterval() time.Duration {
+	interval := time.Duration(float64(wire.MaxRoundInterval) * math.Sqrt(l.getSizeFactor()))
+	return min(interval.Truncate(intervalStep), wire.MaxLargeRoundInterval)
+}
+
+// countQueries returns the number of queries that arrive in duration.
+func (l *networkLoad) countQueries(duration time.Duration) float64 {
+	return l.requestsPerSecond * duration.Seconds() / float64(max(l.siteCount, 1))
+}
+
+// isExcessive reports whether the load is too high for second copies.
+func (l *networkLoad) isExcessive() bool {
+	return l.requestsPerSecond >= congestedLoad || l.excessRequestCount > maxBurstExcess+float64(l.siteCount)
 }
 
 // isCongested returns wire.Response.IsCongested.
 func (r *rounds) isCongested() bool {
 	isQueueing := r.load.requestsPerSecond >= minOnePathLoad && r.queueingDelay >= congestedDelay
-	return isQueueing || r.load.requestsPerSecond >= congestedLoad
+	return isQueueing || r.load.isExcessive()
 }

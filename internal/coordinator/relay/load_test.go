@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,9 +20,9 @@ func TestRoundsFollowSitesTimesRateWithoutQueueing(t *testing.T) {
 		{400, 200, roundInterval}, {2000, 200, 2 * roundInterval}, {400, 6000, wire.MaxRoundInterval}, {10, 3000, roundInterval},
 	} {
 		f.rosterSize = step.siteCount
-		f.sendLoad("prompt", step.rate*5/4, time.Second/time.Duration(step.rate))
+		f.sendLoad("prompt", step.rate*7/2, time.Second/time.Duration(step.rate))
 		if f.roundInterval != step.expected {
-			t.Errorf("%+v: after 1.25 s the interval is %v", step, f.roundInterval)
+			t.Errorf("%+v: after 3.5 s the interval is %v", step, f.roundInterval)
 		}
 	}
 }
@@ -73,4 +74,41 @@ func TestNetworkIsCongestedByItsLoadOrByQueueing(t *testing.T) {
 			t.Errorf("%+v: IsCongested is %t", test, actual)
 		}
 	}
+}
+
+func TestLargeNetworkStartsWithLongRoundsAndOnePath(t *testing.T) {
+	for siteCount, expected := range map[uint32]time.Duration{400: roundInterval, 1000: 80 * time.Millisecond, 2000: 110 * time.Millisecond} {
+		f := newFixture(t)
+		f.attachSite("a", 1)
+		f.rosterSize = siteCount
+		for range 2 {
+			f.sendLoad("a", 20, 5*time.Millisecond)
+			if f.roundInterval != expected || f.isCongested() != (siteCount == 2000) {
+				t.Errorf("100 ms after an idle period, %d sites have rounds of %v and isCongested %t", siteCount, f.roundInterval, f.isCongested())
+			}
+			f.sendLoad("a", 100, 100*time.Millisecond)
+			f.advanceTime(idleTime)
+		}
+	}
+}
+
+func TestSkippedRequestIsRetransmittedWithinALongRound(t *testing.T) {
+	const skippedID, latency = 20, 20 * time.Millisecond
+	f := newFixture(t)
+	site := f.attachSite("a", 1)
+	f.sites["a"].stream.SetRoundTrip(latency)
+	site.onRequest = func(id uint64) {
+		if id != skippedID {
+			site.sendReply(id, latency)
+		}
+	}
+	f.rosterSize = 2000
+	gathers := f.sendLoad("a", 100, 5*time.Millisecond)
+	f.advanceTime(gatherTime)
+	skippedAt := site.requestTimes[skippedID-1]
+	nextWriteAt := site.requestTimes[slices.IndexFunc(site.requestTimes, func(at time.Duration) bool { return at > skippedAt })]
+	if f.RetransmissionCount != 1 || nextWriteAt-skippedAt > 60*time.Millisecond {
+		t.Errorf("%d retransmissions, %v after the request, expected one in the middle of the round", f.RetransmissionCount, nextWriteAt-skippedAt)
+	}
+	f.requireStatus(gathers[skippedID-1], 0, wire.ItemReply, 200*time.Millisecond)
 }

@@ -18,12 +18,17 @@ const intervalPerQueueingDelay = 8
 // maxRetransmissionWait is how much longer the first round of the only path may wait for the reply to a retransmission.
 const maxRetransmissionWait = 8 * time.Millisecond
 
+// maxQueriesPerRoundWithPass keeps a pass from waking most sites a second time in each round.
+const maxQueriesPerRoundWithPass = 30
+
 // rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
 	pacer transport.Pacer
 	// A scatter needs the next round at sendAt, and the pacing allows it at nextRoundAt.
 	sendAt, nextRoundAt time.Duration
 	roundInterval       time.Duration
+	// A long round has one pass for retransmissions, from earliestPassAt on. passAt is when one needs it. Both can be Never.
+	earliestPassAt, passAt time.Duration
 	// queueingDelay follows the median over the sites, so that a few slow ones do not move it.
 	queueingDelay time.Duration
 	wakeAt        time.Duration
@@ -39,7 +44,7 @@ type rounds struct {
 
 func (m *Machine) recordQueueingDelay(delay time.Duration) {
 	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
-	m.queueingDelay = min(m.queueingDelay, wire.MaxRoundInterval/intervalPerQueueingDelay)
+	m.queueingDelay = min(m.queueingDelay, m.load.getMaxRoundInterval()/intervalPerQueueingDelay)
 	m.updateRoundInterval()
 }
 
@@ -48,8 +53,9 @@ func (m *Machine) recordQueueingDelay(delay time.Duration) {
 func (m *Machine) updateRoundInterval() {
 	interval := (intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond)
 	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
+	// A round costs more in a larger network, where the same delay is therefore more likely a queue.
 	if m.spareCredit >= 1 {
-		interval /= 3
+		interval = min(time.Duration(float64(interval)*m.load.getSizeFactor()/3), interval)
 	}
 	m.roundInterval = max(interval, m.load.getRoundInterval(), m.MinRoundInterval)
 }
@@ -95,9 +101,10 @@ func (m *Machine) Tick(now time.Duration) {
 	isRound, previousCount := now >= max(m.sendAt, m.nextRoundAt), m.RequestCount
 	// A retransmission wakes one site. It must not end the slack of the new requests, which wake all of them.
 	sendsNewRequests := isRound && slices.ContainsFunc(m.active, func(s *scatter) bool { return s.sentAt == 0 && now >= s.sendAt })
-	sendAt, checkAt := Never, Never
+	isPass := !isRound && now >= m.passAt
+	sendAt, checkAt, retransmitAt := Never, Never, Never
 	m.active = slices.DeleteFunc(m.active, func(s *scatter) bool {
-		maySend := sendsNewRequests || isRound && s.sentAt != 0
+		maySend := sendsNewRequests || (isRound || isPass) && s.sentAt != 0
 		if s.pendingCount > 0 && (now >= s.checkAt || maySend && (now >= s.sendAt || s.sentAt == 0)) {
 			m.advanceScatter(s, maySend, now)
 		}
@@ -106,13 +113,28 @@ func (m *Machine) Tick(now time.Duration) {
 		}
 		if s.isActive = s.pendingCount > 0 && (s.awaitedCount > 0 || s.mode == wire.ModeWait); s.isActive {
 			sendAt, checkAt = min(sendAt, s.sendAt), min(checkAt, s.checkAt)
+			if s.sentAt != 0 {
+				retransmitAt = min(retransmitAt, s.sendAt)
+			}
 		}
 		return !s.isActive
 	})
-	if m.RequestCount > previousCount {
-		m.nextRoundAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now)
+	if isPass {
+		m.earliestPassAt = Never
+	} else if m.RequestCount > previousCount {
+		m.nextRoundAt, m.earliestPassAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now), now+max(m.roundInterval/2, m.MinRoundInterval)
 	}
-	m.sendAt, m.wakeAt = sendAt, min(checkAt, max(sendAt, m.nextRoundAt))
+	m.passAt = m.planPass(retransmitAt)
+	m.sendAt, m.wakeAt = sendAt, min(checkAt, m.passAt, max(sendAt, m.nextRoundAt))
+}
+
+// planPass returns passAt for retransmissions that are due from retransmitAt on.
+func (m *Machine) planPass(retransmitAt time.Duration) time.Duration {
+	passAt := max(retransmitAt, m.earliestPassAt)
+	if passAt > m.nextRoundAt-m.MinRoundInterval || m.load.countQueries(m.roundInterval) > maxQueriesPerRoundWithPass {
+		return Never
+	}
+	return passAt
 }
 
 func (m *Machine) advanceScatter(s *scatter, isRound bool, now time.Duration) {

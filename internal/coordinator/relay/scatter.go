@@ -82,7 +82,7 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 	if hasSpareCredit && gather.Slot != wire.SlotSingleUse && areMostRepliesLate(targets, now) {
 		m.spareCredit, hasSpareCredit = 0, false
 	}
-	if gather.Slot == wire.SlotSecondPath && !hasSpareCredit || m.scatters[(m.lastID+1)%maxScatterCount] != nil {
+	if gather.Slot == wire.SlotSecondPath && (!hasSpareCredit || m.load.isExcessive()) || m.scatters[(m.lastID+1)%maxScatterCount] != nil {
 		m.sendResponse(&scatter{entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, startedAt: now}, now)
 		return
 	}
@@ -263,7 +263,7 @@ func (m *Machine) appendBound(s *scatter, position int, site *target) wire.ItemK
 func (m *Machine) sendResponse(s *scatter, now time.Duration) {
 	if entry := s.entry; entry.roundInterval != m.roundInterval {
 		entry.roundInterval = m.roundInterval
-		entry.sender.SetPacing(wire.NewPacing(m.roundInterval - m.MinRoundInterval))
+		entry.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(m.roundInterval-m.MinRoundInterval, len(m.entries), 0)))
 	}
 	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
 		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,

@@ -122,16 +122,8 @@ func isPreferred(a, b *evidence.Reply) bool {
 // should wait for its pending sites. decision is nil if there are too few replies to compute one.
 func (g *Gather) TryClose(isExpired bool) (decision *answer.Decision, closedBy string) {
 	isHolderPending := g.updateBounds()
-	if g.decision == nil {
-		g.decided = g.countDuplicatesOnce()
-		// answer.Decide would only advise to wait, at a cost that grows with a backlog and so prolongs it.
-		if !isExpired && answer.IsSiteCoveragePending(g.decided) {
-			return nil, ""
-		}
-		if pending := answer.DecidePendingCoverage(g.decided); !isExpired && pending != nil {
-			return pending, ""
-		}
-		g.decision = g.fits.Decide(g.decided)
+	if pending := g.updateDecision(isExpired); g.decision == nil {
+		return pending, ""
 	}
 	switch decision = g.decision; {
 	case decision.ShouldWait && isExpired:
@@ -143,6 +135,32 @@ func (g *Gather) TryClose(isExpired bool) (decision *answer.Decision, closedBy s
 	}
 	return decision, ClosedByComplete
 }
+
+// updateDecision sets g.decision unless a coverage is pending. It then returns the decision that says so, if there is one.
+func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
+	if g.decision != nil {
+		return nil
+	}
+	g.decided = g.countDuplicatesOnce()
+	// answer.Decide would only advise to wait, at a cost that grows with a backlog and so prolongs it.
+	if !isExpired && answer.IsSiteCoveragePending(g.decided) {
+		return nil
+	}
+	if pending = answer.DecidePendingCoverage(g.decided); !isExpired && pending != nil {
+		return pending
+	}
+	g.decision = g.fits.Decide(g.decided)
+	return nil
+}
+
+// IsDecisionOutdated reports whether TryClose would have to decide again.
+func (g *Gather) IsDecisionOutdated() bool {
+	g.updateBounds()
+	return g.decision == nil
+}
+
+// PrepareDecision does that work of TryClose in advance. It neither looks up a bound nor uses the PacketCache's packets.
+func (g *Gather) PrepareDecision() { g.updateDecision(false) }
 
 // NewRecord returns the record of the decision that TryClose has just returned.
 func (g *Gather) NewRecord(closedBy string) *answer.Record {

@@ -298,11 +298,22 @@ type GeneResult struct{ IsFound, IsComplete bool }
 // MaxRoundInterval bounds the time between the writes of a busy connection. See journal/query-path.md.
 const MaxRoundInterval = 60 * time.Millisecond
 
+// MaxLargeRoundInterval is MaxRoundInterval for the largest networks, in which each round costs more.
+const MaxLargeRoundInterval = 120 * time.Millisecond
+
 func readInterval(reader *varint.Reader) time.Duration {
-	return time.Duration(min(reader.ReadUint(), uint64(MaxRoundInterval.Milliseconds()))) * time.Millisecond
+	return time.Duration(min(reader.ReadUint(), uint64(MaxLargeRoundInterval.Milliseconds()))) * time.Millisecond
 }
 
 // NewPacing returns the pacing of a relay's rounds, and of the writes between it and an entry.
 func NewPacing(roundInterval time.Duration) transport.Pacing {
 	return transport.Pacing{Interval: roundInterval, Burst: 2}
+}
+
+// GetLinkInterval returns the time between the writes on a connection between a relay and one of entryCount entries.
+// The writes of all such connections cost about as much as the rounds if there are 60 entries. With fewer they can be more
+// frequent, except that a relay whose round trip is shorter than the longest by lead has time to spare.
+func GetLinkInterval(roundInterval time.Duration, entryCount int, lead time.Duration) time.Duration {
+	const referenceEntryCount, minInterval = 60, 10 * time.Millisecond
+	return min(roundInterval, max(minInterval, roundInterval/4, roundInterval*time.Duration(entryCount)/referenceEntryCount)+lead*3/4)
 }

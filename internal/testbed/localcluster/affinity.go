@@ -10,13 +10,15 @@ import (
 const (
 	// minCoreShare is the least part of its proportional share of the cores that a pinned region must get.
 	minCoreShare = 0.8
-	// Where regions share cores, one in unassignedCoreInterval stays free for the store and the clients.
-	unassignedCoreInterval = 16
+	// Where regions share cores, one in unassignedCoreInterval stays free for the entries, the store and the clients.
+	unassignedCoreInterval = 4
+	minSharedCoreCount     = 16
 )
 
 // assignCores confines each region's sites and coordinators to a part of cores. They then wake each other
 // without interrupting another core, and find their data in its cache; see journal/capacity.md.
-func assignCores(processes []*process, cores []int) {
+// The entries of a tier work for the whole network, so they are not confined.
+func assignCores(processes []*process, cores []int, entryNames []string) {
 	siteCounts, totalSiteCount := map[string]int{}, 0
 	for _, p := range processes {
 		if p.Role == manifest.RoleSite {
@@ -25,12 +27,12 @@ func assignCores(processes []*process, cores []int) {
 		}
 	}
 	assign := divideCores
-	if len(siteCounts) > len(cores) && len(cores) >= unassignedCoreInterval {
+	if len(siteCounts) > len(cores) && len(cores) >= minSharedCoreCount {
 		assign = shareCores
 	}
 	coresByRegion := assign(siteCounts, totalSiteCount, cores)
 	for _, p := range processes {
-		if p.Role != manifest.RoleStore {
+		if p.Role != manifest.RoleStore && !slices.Contains(entryNames, p.Name) {
 			p.cores = coresByRegion[p.Region]
 		}
 	}

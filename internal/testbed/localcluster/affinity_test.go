@@ -30,7 +30,7 @@ func TestRegionsGetSeparateCoresOnlyIfTheyDivideEvenly(t *testing.T) {
 				processes = append(processes, &process{Node: &manifest.Node{Role: manifest.RoleSite, Region: region}})
 			}
 		}
-		assignCores(processes, test.cores)
+		assignCores(processes, test.cores, nil)
 		var actual [][]int
 		for _, region := range regions {
 			actual = append(actual, coordinators[region].cores)
@@ -55,7 +55,10 @@ func TestRegionsShareCoresEvenlyInALargeNetwork(t *testing.T) {
 	for index := range 2000 {
 		processes = append(processes, &process{Node: &manifest.Node{Role: manifest.RoleSite, Region: fmt.Sprintf("r%03d", index%100)}})
 	}
-	assignCores(processes, cores)
+	entry := &process{Node: &manifest.Node{Role: manifest.RoleCoordinator, Name: "r000-c1", Region: "r000"}}
+	if assignCores(append(processes, entry), cores, []string{entry.Name}); entry.cores != nil {
+		t.Errorf("the entry is confined to the cores %v", entry.cores)
+	}
 	regionCounts := make([]int, len(cores))
 	for _, p := range processes[:100] {
 		if len(p.cores) < 1 || len(p.cores) > 2 {
@@ -65,7 +68,7 @@ func TestRegionsShareCoresEvenlyInALargeNetwork(t *testing.T) {
 			regionCounts[core]++
 		}
 	}
-	if slices.Min(regionCounts[:30]) < 4 || slices.Max(regionCounts[:30]) > 5 || slices.Max(regionCounts[30:]) > 0 {
-		t.Errorf("the regions per core are %v, expected 4 or 5, and none on the last two", regionCounts)
+	if slices.Min(regionCounts[:24]) < 5 || slices.Max(regionCounts[:24]) > 6 || slices.Max(regionCounts[24:]) > 0 {
+		t.Errorf("the regions per core are %v, expected 5 or 6, and none on the last eight", regionCounts)
 	}
 }

@@ -26,7 +26,7 @@ func (c *Cluster) launch(ctx context.Context, isCreateOnly bool) error {
 	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
 	c.report("Starting %d store nodes, %d coordinators and %d sites in %s", len(stores), len(coordinators), len(sites), c.directory)
 	if !c.plan.Options.IsUnpinned {
-		assignCores(c.processes, listCores())
+		assignCores(c.processes, listCores(), c.plan.listEntries())
 	}
 
 	// No node runs during the imports, because each new site would change every coordinator's roster.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -153,6 +154,17 @@ func (n *plannedNode) issueCredentials(directory string, root *pki.Authority) er
 	return err
 }
 
+// entryProcsFactor multiplies CoordinatorProcs for the entries of a tier, each of which does the work of several coordinators.
+const entryProcsFactor = 2
+
+// listEntries returns the entries of the cluster's tier, or none.
+func (p *plan) listEntries() []string {
+	network := p.buildNetwork()
+	network.NetworkVersion = transport.NewestVersion
+	ranking, entryCount := network.RankEntries()
+	return ranking[:entryCount]
+}
+
 func (p *plan) forEachNode(visit func(*plannedNode) error) error {
 	var group errgroup.Group
 	// The work is mostly waiting for fsync.
@@ -230,6 +242,9 @@ func (p *plan) writeNodeConfig(directory string, node *plannedNode) error {
 		return config.WriteFile(path, &config.Store{Node: shared, ListenAddress: p.getListenAddress(node, peerPort)})
 	case manifest.RoleCoordinator:
 		shared.MaxProcs = p.Options.CoordinatorProcs
+		if shared.MaxProcs > 0 && slices.Contains(p.listEntries(), node.Name) {
+			shared.MaxProcs *= entryProcsFactor
+		}
 		if p.Options.TraceReleases {
 			shared.Faults.ReleaseTraceFile = getNodePath(directory, node.Name, releaseTraceFileName)
 		}

@@ -23,8 +23,10 @@ import (
 
 const (
 	answerKeyPrefix = "answer/"
-	// answerCost is the assumed processor time of deciding, rendering and encoding an answer.
+	// answerCost is the assumed processor time of deciding, rendering and encoding an answer of up to referenceSiteCount sites.
 	answerCost = 300 * time.Microsecond
+	// The design is tuned for a network of this size.
+	referenceSiteCount, referenceRegionCount = 400, 30
 )
 
 // coordinatorNode is a coordinator's host.
@@ -86,7 +88,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	}
 	node.current, p.accept, p.afterWork = started, started.acceptConn, started.scheduleTick
 	started.mesh = mesh.NewNode(mesh.Options{
-		Name: p.Name, GetTime: started.getTime, ServeRequest: started.serveRequest,
+		Name: p.Name, GetTime: started.getTime, ServeRequest: started.serveRequest, Witnesses: started.store,
 		RunAfter: p.runAfter, AcceptEntry: started.acceptEntry,
 		AcceptRelay: func(name string, opened mesh.Conn) transport.Handler {
 			return started.acceptRelay(c.findCoordinator(name).peer, opened)
@@ -280,12 +282,14 @@ func (c *coordinatorProcess) answerQuery(t *task, submitted backend.Query) (*ans
 		switch progress := c.entry.Advance(q, c.outageEndedAt, c.getTime()); {
 		case progress.Err != nil:
 			return nil, progress.Err
+		case progress.NeedsDecision:
+			q.PrepareDecision()
 		case progress.NeedsRoster:
 			if err := c.confirmRoster(q); err != nil {
 				return nil, err
 			}
 		case progress.ClosedBy != "":
-			c.spendTime(answerCost)
+			c.spendTime(max(answerCost, answerCost*time.Duration(len(c.roster.Sites))/referenceSiteCount))
 			return entry.SaveRecord(ctx, write, q.NewRecord(progress.ClosedBy))
 		default:
 			c.spendTime(messageCost)
