@@ -68,3 +68,27 @@ A revocation writes only the first register, and the next token of a shard remov
 
 `network add-sites` admitted 2,000 sites in 1.3 s, and a repeat took 0.06 s. The token files are written before the one write of the members' file, so a crash leaves only void files.
 Of 52 generated variants of a small list, 34 gave the same sites, and 18 had an invalid name, no rows or no such column, which the error named.
+
+## The jobs under load
+
+Every node ran on 16 cores and one disk, which other work also used. Sites had at most 5,000 patients, regions were up to 80 ms apart, 2% of the sites were offline and 1% of the replies stalled. No site was paused.
+The Go client sent 50 queries a second unless stated. Each row is one run, and no check found a wrong answer; that of the run marked * could not finish.
+
+| job | sites, regions | result |
+|---|---|---|
+| `status --url`, five calls; `--cluster`, two | 1,000, 50 | 0.17 to 0.32 s; 0.33 and 0.38 s |
+| the same at 5 queries a second | 2,000, 100 | 0.21 to 0.30 s; 0.55 and 0.71 s |
+| the same at 20 a second, right after a slow start, while 177 of 600 queries failed | 2,000, 100 | 0.4 to 2.4 s; 2.0 and 3.1 s |
+| every site restarts within 48 s, 40 at a time | 1,000, 50 | 0 of 4,000 queries failed, and 2 escalated needlessly; p99 1,947 ms |
+| a therapy is added at the default pace of 4 sites a second, through the switch | 400, 40 | 0 of 6,500 failed; p99 366 ms, and 587 in the 10 s of the switch |
+| the same at 10 sites a second | 1,000, 50 | **3,121 of 6,000 failed** |
+| a therapy is retired at 25 sites a second* | 1,000, 50 | **2,457 of 3,750 failed** |
+| every node moves from the release within 50 s | 340, 34 | **10 of 5,500 failed,** all before the first restart; p99 1,509 ms |
+| the same, then `raise-version` and the change to the entry tier | 340, 34 | **9 of 4,750 failed,** all before the first restart; p99 1,788 ms |
+
+- **The fast definition changes** were paced to fit a three-minute run. At 10 sites a second, over 1,700 threads waited for the one disk that the sites and the store shared. Whether a store with its own disks keeps that pace is not known.
+  Each rebuilt site uploads the catalogs of both definitions, although that of the active one describes the same courses.
+- **The upgrade's failures** came when the released coordinators applied `max_direct_coordinators`, and all dialed each other at once. They reported that they reached at most half of their peers. The manual now says to do that at a quiet time.
+- **A rolling restart returns every lease,** so half of the upgrade's queries waited for the [requester limit](standby-leases.md).
+- **A query that starts on an outdated roster still asks every site again,** unless sites have only restarted. Asking only the changed ones was not built:
+  the query would have to start again whenever such a site is late, because its bound came from the earlier catalog, and a site that has just rebuilt is the likeliest to be late.
