@@ -15,20 +15,20 @@ import (
 
 var importCount = flag.Int("imports", 0, "run TestMonthlyImportsUnderLoadAndCrashes with this many imports")
 
-// The run's check recounts the packets of a tenth of the answers, and compares all packets that reached a coordinator with each site's limit.
+// The run's check recounts every answer, and compares the packets that reached a coordinator with each site's limit.
 func TestMonthlyImportsUnderLoadAndCrashes(t *testing.T) {
 	if *importCount == 0 {
 		t.Skip("give -imports to run this test; -imports 60 takes about 3 minutes")
 	}
 	options := newSmallOptions()
-	options.MaxCaseCount, options.HasBudget, options.Budget = 1000, true, int64(50**importCount)
+	options.MaxCaseCount, options.HasBudget, options.Budget = 1000, true, int64(25**importCount)
 	c := startCluster(t, options)
 	// The sites' names do not follow their sizes.
 	network := require.Value(synth.NewNetwork(synth.Options(*c.Manifest.Synthetic)))
 	site := c.findNode(slices.MaxFunc(network.Sites, func(a, b synth.Site) int { return a.CaseCount - b.CaseCount }).Name)
 	result, err := faultrun.Run(t.Context(), c.Cluster, faultrun.Options{
-		Faults: faultrun.ListMonthlyImports(site, *importCount), Rate: 40, HoldDuration: 300 * time.Millisecond, SettleDuration: 200 * time.Millisecond,
-		Seed: *seed, SampleShare: 0.1, ScratchDirectory: filepath.Join(c.directory, "scratch"), Logf: t.Logf,
+		Faults: faultrun.ListMonthlyImports(site, *importCount), Rate: 15, HoldDuration: 300 * time.Millisecond, SettleDuration: 200 * time.Millisecond,
+		Seed: *seed, SampleShare: 1, ScratchDirectory: filepath.Join(c.directory, "scratch"), Logf: t.Logf,
 	})
 	require.NoError(t, err)
 	require.NoError(t, result.Violations.Err())

@@ -175,8 +175,11 @@ func (v *versionCounter) countPacket(query profile.Profile, counts oracle.Counts
 	reply := v.version.ComputeReply(query, &disclosure.Scratch{})
 	packet = &expectedPacket{current: counts, exclusions: v.addExclusions(query, omitted), encoded: evidence.AppendReply(nil, &reply)}
 	packet.firstVersion, packet.lastChangeVersion = reply.Packet.EvidenceVersion, v.version.GetLastChangeNumber()
-	for _, earlier := range v.exports[:len(v.exports)-1] {
-		packet.replayed = append(packet.replayed, earlier.CountOnly(query, v.membership.ListIncluded(query)))
+	if earlierExports := v.exports[:len(v.exports)-1]; len(earlierExports) > 0 {
+		included := v.membership.ListIncluded(query)
+		for _, earlier := range earlierExports {
+			packet.replayed = append(packet.replayed, earlier.CountOnly(query, included))
+		}
 	}
 	patients := v.getLatest().ListCountedPatients(query, omitted)
 	packet.blocks, err = v.countBlocks(query, patients)
