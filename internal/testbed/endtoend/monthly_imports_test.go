@@ -18,7 +18,7 @@ var importCount = flag.Int("imports", 0, "run TestMonthlyImportsUnderLoadAndCras
 // The run's check recounts every answer, and compares the packets that reached a coordinator with each site's limit.
 func TestMonthlyImportsUnderLoadAndCrashes(t *testing.T) {
 	if *importCount == 0 {
-		t.Skip("give -imports to run this test; -imports 60 takes about 3 minutes")
+		t.Skip("give -imports to run this test; -imports 60 takes about 2 minutes")
 	}
 	options := newSmallOptions()
 	options.MaxCaseCount, options.HasBudget, options.Budget = 1000, true, int64(25**importCount)

@@ -20,7 +20,7 @@ type LifetimeOptions struct {
 	SiteSizes, DenseSiteSizes, CrashingSiteSizes []int
 }
 
-// DefaultLifetimeOptions takes about two CPU-hours, of which the largest site needs more than half.
+// DefaultLifetimeOptions takes about four CPU-hours, mostly for the largest site and the larger dense one.
 var DefaultLifetimeOptions = LifetimeOptions{
 	MonthCount: 60, DailyQuestionCount: 25_000,
 	SiteSizes: []int{2_000, 6_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 20_000}, CrashingSiteSizes: []int{20_000},
@@ -119,7 +119,8 @@ func describeMonth(sites []*lifetimeSite, month int) string {
 	text := fmt.Sprintf("month %d", month+1)
 	for _, site := range sites {
 		m := &site.months[month]
-		text += fmt.Sprintf("; %s: %d of %d points, %d refused, %d of %d retained", site.formatName(), m.spent, m.limit, m.refusedCount, m.fewRetainedCount, m.fewMatchedCount)
+		text += fmt.Sprintf("; %s: %d of %d points, %d of %d queries refused (%d rare), %d of %d patients retained",
+			site.formatName(), m.spent, m.limit, m.refusedCount, m.queryCount, m.refusedRareCount, m.fewRetainedCount, m.fewMatchedCount)
 	}
 	return text
 }
@@ -178,13 +179,13 @@ func addLifetimeChecks(sites []*lifetimeSite, network *synth.Network, report *Re
 	if len(ordinarySites) == 0 {
 		return
 	}
-	// The bound holds if no two sites refuse the same query, and each refusal escalates it.
+	// refusedPercent is a union bound. The modelled sites never run short, so StudyWithholding has the escalations if all do.
 	refusedPercent, retainedPercent := 0.0, 100.0
 	for _, m := range sumOverNetwork(ordinarySites, network) {
 		refusedPercent = max(refusedPercent, 100*float64(m.refusedCount*len(network.Sites))/float64(m.queryCount))
 		retainedPercent = min(retainedPercent, m.computeRetainedPercent())
 	}
-	report.requireAtMost("queries that can escalate for budget in the worst month, %", min(refusedPercent, 100), maxBudgetEscalationPercent)
+	report.requireAtMost("queries that some site refuses in the worst month, %", min(refusedPercent, 100), maxBudgetEscalationPercent)
 	report.requireAtLeast("patients retained at sites with 3 to 9 matches in the worst month, %", retainedPercent, minRetainedPercent)
 }
 
