@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/flow"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (
@@ -109,7 +110,8 @@ func (a *admission) returnCredit(q *Query, isComplete bool, now time.Duration) {
 
 // updateShare follows each report of the network's load, for a query to siteCount sites.
 func (m *Machine) updateShare(siteCount int, now time.Duration) {
-	m.window.Share = flow.Share{}
+	// A query waits for a round, for that of a retransmission, and for the writes to and from the relay.
+	m.window.Share, m.window.ExtraBatchingDelay = flow.Share{}, 3*(wire.GetMaxRoundInterval(siteCount)-wire.MaxRoundInterval)
 	// In an overload, the next report that the network is busy can take a whole gather.
 	if m.secondPathResumesAt == 0 || now >= m.secondPathResumesAt+gather.MaxDeadline {
 		return

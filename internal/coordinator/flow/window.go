@@ -33,6 +33,8 @@ type Share struct {
 type Window struct {
 	// RoundTrip is the longest unloaded round trip to a relay.
 	RoundTrip time.Duration
+	// ExtraBatchingDelay is by how much the longest batching intervals of a large network delay a query further.
+	ExtraBatchingDelay time.Duration
 	// IsShared is set while many entries load the network. If all doubled their credit, their queries would miss the deadline.
 	IsShared bool
 	// Share is zero unless the network is busy.
@@ -66,7 +68,7 @@ func (w *Window) getInitialCredit() int {
 
 // getMaxBaseLatency returns the latency of a query with the longest batching intervals and no queue.
 func (w *Window) getMaxBaseLatency() time.Duration {
-	return 3 * max(w.RoundTrip, initialCreditRoundTrip)
+	return 3*max(w.RoundTrip, initialCreditRoundTrip) + w.ExtraBatchingDelay
 }
 
 func (w *Window) getLatencyLimit() time.Duration { return w.getMaxBaseLatency() + MaxQueueingDelay }

@@ -21,13 +21,12 @@ const (
 	referenceLoad     = 60_000
 	referenceInterval = 10 * time.Millisecond
 	intervalStep      = 10 * time.Millisecond
-	// After idleTime without a gather, a network of twice referenceSiteCount sites or more starts with its longest rounds,
+	// After idleTime without a gather, a network of twice wire.ReferenceSiteCount sites or more starts with its longest rounds,
 	// because queueing shows an overload too late. They shorten with startTimeConstant unless replies queue.
-	referenceSiteCount = 400
-	idleTime           = time.Second
-	startTimeConstant  = 2 * time.Second
-	// maxBurstExcess is by how many requests a burst may exceed congestedLoad: 30 queries to referenceSiteCount sites.
-	maxBurstExcess = 30 * referenceSiteCount
+	idleTime          = time.Second
+	startTimeConstant = 2 * time.Second
+	// maxBurstExcess is by how many requests a burst may exceed congestedLoad: 30 queries to wire.ReferenceSiteCount sites.
+	maxBurstExcess = 30 * wire.ReferenceSiteCount
 )
 
 // networkLoad estimates the load from the planned gathers. A first-path relay gets one for every query.
@@ -63,13 +62,13 @@ func (l *networkLoad) getRoundInterval() time.Duration {
 	return time.Duration(min(interval, float64(l.getMaxRoundInterval()))).Truncate(intervalStep)
 }
 
-// getSizeFactor returns by how much the network exceeds referenceSiteCount, or 1.
-func (l *networkLoad) getSizeFactor() float64 { return max(float64(l.siteCount)/referenceSiteCount, 1) }
+// getSizeFactor returns by how much the network exceeds wire.ReferenceSiteCount, or 1.
+func (l *networkLoad) getSizeFactor() float64 {
+	return max(float64(l.siteCount)/wire.ReferenceSiteCount, 1)
+}
 
-// getMaxRoundInterval grows with the square root of the network's size, as the rounds do with the load.
 func (l *networkLoad) getMaxRoundInterval() time.Duration {
-	interval := time.Duration(float64(wire.MaxRoundInterval) * math.Sqrt(l.getSizeFactor()))
-	return min(interval.Truncate(intervalStep), wire.MaxLargeRoundInterval)
+	return wire.GetMaxRoundInterval(int(l.siteCount))
 }
 
 // countQueries returns the number of queries that arrive in duration.

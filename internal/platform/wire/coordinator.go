@@ -298,11 +298,18 @@ type GeneResult struct{ IsFound, IsComplete bool }
 // MaxRoundInterval bounds the time between the writes of a busy connection. See journal/query-path.md.
 const MaxRoundInterval = 60 * time.Millisecond
 
-// MaxLargeRoundInterval is MaxRoundInterval for the largest networks, in which each round costs more.
-const MaxLargeRoundInterval = 120 * time.Millisecond
+// ReferenceSiteCount is the size of network up to which MaxRoundInterval applies.
+const ReferenceSiteCount = 400
+
+// GetMaxRoundInterval is MaxRoundInterval for a network of siteCount sites, in which a round costs in proportion.
+// It grows with the square root of the size, up to twice.
+func GetMaxRoundInterval(siteCount int) time.Duration {
+	factor := math.Sqrt(float64(siteCount) / ReferenceSiteCount)
+	return time.Duration(float64(MaxRoundInterval) * min(max(factor, 1), 2)).Truncate(10 * time.Millisecond)
+}
 
 func readInterval(reader *varint.Reader) time.Duration {
-	return time.Duration(min(reader.ReadUint(), uint64(MaxLargeRoundInterval.Milliseconds()))) * time.Millisecond
+	return time.Duration(min(reader.ReadUint(), uint64(2*MaxRoundInterval.Milliseconds()))) * time.Millisecond
 }
 
 // NewPacing returns the pacing of a relay's rounds, and of the writes between it and an entry.
