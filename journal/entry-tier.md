@@ -27,5 +27,5 @@ The price: a coordinator that is cut off holds the requests that it had already 
 Simulated, 16 coordinators with 3 entries, 30 queries/s, all three entries lost at once for 10 s. No query of about 500 failed after a kill.
 After a silent fault 0 to 3 failed, all sent in its first 2 s. The first version failed 7 to 15 in each case, because it gave waiting requests to a successor that had not yet dialed the relays.
 
-A region's outage with a tier passes the limits of `TestOutageFailsNoQuery`. With two killed regions no query failed either, but 3 of 186 took over 300 ms, and so that case is not in the test.
-Two of them spent 226 and 305 ms in the save, just after two store nodes had restarted.
+A region's outage with a tier passes the limits of `TestOutageFailsNoQuery`. When two killed regions return, no query fails, but the p99 exceeds 300 ms for 5 of 8 seeds, and for 3 of 8 without a tier.
+The slow queries spend up to 305 ms in the save, just after two store nodes have restarted, and the tier's hop adds 20 ms. It is a known issue.

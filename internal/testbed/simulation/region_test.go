@@ -76,40 +76,61 @@ var outageScenarios = map[string]func(*outage){
 const tierSuffix = " with a tier"
 
 func init() {
-	for _, name := range []string{"region", "coordinators first"} {
+	for _, name := range []string{"region", "coordinators first", "region and backup"} {
 		outageScenarios[name+tierSuffix] = outageScenarios[name]
 	}
 }
 
+// runOutage requires that no query fails. It returns an error if their latency is too high.
+func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) error {
+	c := newCluster(seed, max(*regionCount, outageRegionCount), max(*siteCount, outageSiteCount), nil)
+	if strings.HasSuffix(scenarioName, tierSuffix) {
+		c.network.MaxDirectCoordinators = 1
+	}
+	o := &outage{cluster: c, kind: kind}
+	var responses []*response
+	var startedAt time.Duration
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		startedAt = c.now
+		outageScenarios[scenarioName](o)
+		avoided := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool {
+			return !slices.Contains(o.affectedHosts, node.host)
+		})
+		responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, avoided...)
+		c.waitForResults(driver)
+	}))
+	return checkOutageResponses(t, responses, startedAt, o.failedAt)
+}
+
+// The case that TestKnownIssueRestartedStoreNodesDelaySaves runs.
+const knownIssueScenario, knownIssueKind = "region and backup" + tierSuffix, "kill"
+
 func TestOutageFailsNoQuery(t *testing.T) {
-	for name, scheduleOutage := range outageScenarios {
+	for name := range outageScenarios {
 		for _, kind := range outageKinds {
-			t.Run(name+"/"+kind.name, func(t *testing.T) {
-				t.Parallel()
-				c := newCluster(*firstSeed, max(*regionCount, outageRegionCount), max(*siteCount, outageSiteCount), nil)
-				if strings.HasSuffix(name, tierSuffix) {
-					c.network.MaxDirectCoordinators = 1
-				}
-				o := &outage{cluster: c, kind: kind}
-				var responses []*response
-				var startedAt time.Duration
-				require.NoError(t, c.runScenario(func(driver *task) {
-					c.sendLoad(driver, *outageRate, 4*time.Second)
-					startedAt = c.now
-					scheduleOutage(o)
-					avoided := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool {
-						return !slices.Contains(o.affectedHosts, node.host)
-					})
-					responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, avoided...)
-					c.waitForResults(driver)
-				}))
-				checkOutageResponses(t, responses, startedAt, o.failedAt)
-			})
+			if name != knownIssueScenario || kind.name != knownIssueKind {
+				t.Run(name+"/"+kind.name, func(t *testing.T) {
+					t.Parallel()
+					require.NoError(t, runOutage(t, *firstSeed, name, kind))
+				})
+			}
 		}
 	}
 }
 
-func checkOutageResponses(t *testing.T, responses []*response, startedAt, failedAt time.Duration) {
+// The saves in flight take further round trips for each store node that returns. That misses the limit for about half of the seeds.
+func TestKnownIssueRestartedStoreNodesDelaySaves(t *testing.T) {
+	t.Parallel()
+	kind := outageKinds[slices.IndexFunc(outageKinds, func(kind outageKind) bool { return kind.name == knownIssueKind })]
+	var err error
+	for seed := *firstSeed; err == nil && seed < *firstSeed+12; seed++ {
+		err = runOutage(t, seed, knownIssueScenario, kind)
+	}
+	require.KnownIssue(t, err != nil, false, true)
+}
+
+func checkOutageResponses(t *testing.T, responses []*response, startedAt, failedAt time.Duration) error {
 	t.Helper()
 	failures := slices.DeleteFunc(slices.Clone(responses), func(result *response) bool { return result.err == nil })
 	if len(failures) > 0 {
@@ -132,8 +153,9 @@ func checkOutageResponses(t *testing.T, responses []*response, startedAt, failed
 	summary := summarizeLatency(settled)
 	t.Logf("median %v, p99 %v of %d", summary.median, summary.p99, summary.count)
 	if summary.p99 > maxOutageLatency {
-		t.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)
+		return fmt.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)
 	}
+	return nil
 }
 
 // An entry recovers from a silent store for 5 s, but not a site that has replied since.
