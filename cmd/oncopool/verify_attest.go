@@ -24,6 +24,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
@@ -85,7 +86,7 @@ func (f *attestFlags) checkAttestations(command *cobra.Command, verified *client
 	if err != nil {
 		return err
 	}
-	return errors.Join(reportFindings(command.OutOrStdout(), findings), f.saveBundle(bundle))
+	return errors.Join(reportFindings(command.OutOrStdout(), findings, query.Sites), f.saveBundle(bundle))
 }
 
 func (f *attestFlags) loadBundle(ctx context.Context, queryID string) (*attestation.Bundle, error) {
@@ -128,7 +129,7 @@ func (f *attestFlags) saveBundle(bundle *attestation.Bundle) error {
 	return durable.WriteFile(f.outputFile, append(data, '\n'), 0o600)
 }
 
-func reportFindings(output io.Writer, findings []attestation.Finding) error {
+func reportFindings(output io.Writer, findings []attestation.Finding, sites []evidence.SiteResult) error {
 	text, counts := &bytes.Buffer{}, map[attestation.Verdict]int{}
 	for _, finding := range findings {
 		counts[finding.Verdict]++
@@ -137,6 +138,15 @@ func reportFindings(output io.Writer, findings []attestation.Finding) error {
 		}
 	}
 	fmt.Fprintf(text, "attested: %d of %d sites confirm their part in the answer\n", counts[attestation.VerdictConfirmed], len(findings))
+	var withheldCount, withheldBound int32
+	for index := range sites {
+		if sites[index].IsWithheld() {
+			withheldCount, withheldBound = withheldCount+1, withheldBound+sites[index].WithheldBound
+		}
+	}
+	if withheldCount > 0 {
+		fmt.Fprintf(text, "withheld: %d of %d sites, with at most %d patients in all; a site confirms that it sent no packet, and not its bound\n", withheldCount, len(sites), withheldBound)
+	}
 	err := answertext.WritePrintable(output, text)
 	if count := counts[attestation.VerdictDiscrepancy]; count > 0 {
 		return fmt.Errorf("%w: there is a discrepancy at %d of %d sites", answer.ErrMismatch, count, len(findings))

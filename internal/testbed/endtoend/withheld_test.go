@@ -63,7 +63,9 @@ func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
 		t.Errorf("the rare profile has the answer %+v, expected all sites after one second round trip", rare)
 	}
 	for _, queryID := range []string{common.QueryID, rare.QueryID} {
-		if output := s.run("verify --cluster . --attest " + queryID); !strings.Contains(output, "attested: 4 of 4 sites") {
+		output := s.run("verify --cluster . --attest " + queryID)
+		namesWithheld := strings.Contains(output, "withheld: 1 of 4 sites, with at most 4 patients")
+		if !strings.Contains(output, "attested: 4 of 4 sites") || namesWithheld != (queryID == common.QueryID) {
 			t.Errorf("verify --attest printed:\n%s", output)
 		}
 	}
