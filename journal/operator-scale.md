@@ -81,7 +81,8 @@ The Go client sent 50 queries a second unless stated. Each row is one run, and n
 | the same at 20 a second, right after a slow start, while 177 of 600 queries failed | 2,000, 100 | 0.4 to 2.4 s; 2.0 and 3.1 s |
 | every site restarts within 48 s, 40 at a time | 1,000, 50 | 0 of 4,000 queries failed, and 2 escalated needlessly; p99 1,947 ms |
 | a therapy is added at the default pace of 4 sites a second, through the switch | 400, 40 | 0 of 6,500 failed; p99 366 ms, and 587 in the 10 s of the switch |
-| the same at 10 sites a second | 1,000, 50 | **3,121 of 6,000 failed** |
+| the same, only the first 100 s, in which 372 sites rebuilt | 1,000, 50 | 0 of 5,250 failed; p99 1,094 ms |
+| the whole change at 10 sites a second | 1,000, 50 | **3,121 of 6,000 failed** |
 | a therapy is retired at 25 sites a second* | 1,000, 50 | **2,457 of 3,750 failed** |
 | every node moves from the release within 50 s | 340, 34 | **10 of 5,500 failed,** all before the first restart; p99 1,509 ms |
 | the same, then `raise-version` and the change to the entry tier | 340, 34 | **9 of 4,750 failed,** all before the first restart; p99 1,788 ms |

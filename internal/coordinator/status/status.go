@@ -146,7 +146,9 @@ func (r *Row) listCells(now time.Time) []string {
 	if r.EscalationsLastWeek != nil {
 		escalationCount = fmt.Sprint(*r.EscalationsLastWeek)
 	}
-	if r.Role == string(transport.RoleSite) && r.Release != "" && r.LastBackupAt.IsZero() {
+	// A site reports its backup together with its release, and a store node with its free space.
+	hasReportedBackup := r.Role == string(transport.RoleSite) && r.Release != "" || r.DiskFreeMiB > 0
+	if hasReportedBackup && r.LastBackupAt.IsZero() {
 		backupAge = "never"
 	}
 	version, importedAt, lastSeen := "-", "-", "-"

@@ -22,7 +22,7 @@ func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
 	defer server.Close()
 	importedAt := time.Date(2026, time.March, 4, 5, 0, 0, 0, time.UTC)
 	view := &client.NetworkStatus{
-		Stores:       []client.NodeStatus{{Name: "store-0", Region: "south", Reachable: true}, {Name: "store-1"}},
+		Stores:       []client.NodeStatus{{Name: "store-0", Region: "south", Reachable: true, DiskFreeMiB: 9000}, {Name: "store-1"}},
 		Coordinators: []client.NodeStatus{{Name: "north-c0", Reachable: true}},
 		Sites: []client.SiteStatus{
 			{Name: "st-mary", Region: "north", EvidenceVersion: 4, ImportedAt: importedAt, Online: true, RoundTripMS: 20, HeardLastHour: new(0.995), Budget: client.BudgetLow,
@@ -43,7 +43,7 @@ func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
 		t.Fatal(err)
 	}
 	const expected = `NAME      ROLE         REGION  EVIDENCE VERSION  IMPORTED    ROUND TRIP  HEARD 1H  HEARD 7D  LAST SEEN             BUDGET  ESCALATIONS 7D  EVIDENCE AGE  BACKUP AGE  RELEASE  HEALTH
-store-0   store        south   -                 -           -           -         -         -                     -       -               -             -           -        ok
+store-0   store        south   -                 -           -           -         -         -                     -       -               -             never       -        ok
 store-1   store        -       -                 -           -           -         -         -                     -       -               -             -           -        unreachable
 north-c0  coordinator  north   -                 -           -           -         -         -                     -       -               -             -           -        not responding
 st-paul   site         north   2                 2026-03-04  -           -         -         now                   -       -               12d           never       v1.1     paused; backup old

@@ -30,7 +30,7 @@ function needsAttention(site) {
 }
 
 function formatBackup({ last_backup_at: backedUpAt, release }) {
-  if (backedUpAt) return `${formatDate(backedUpAt)} (${formatAge(backedUpAt, Date.now())})`;
+  if (backedUpAt) return formatAge(backedUpAt, Date.now());
   return release ? "never" : "–";
 }
 
@@ -38,7 +38,7 @@ function renderSites(caption, sites) {
   // Only auditors get the escalations.
   const hasEscalations = sites.some((site) => site.escalations_last_week !== undefined);
   const headings = [
-    "Site", "State", "Evidence version", "Imported", "Round trip", "Heard, last hour", "Heard, last week", "Last seen", "Budget", "Backup", "Release",
+    "Site", "State", "Evidence version", "Imported", "Round trip", "Heard, last hour", "Heard, last week", "Last seen", "Budget", "Backup age", "Release",
     ...(hasEscalations ? ["Escalations while absent, last week"] : []),
   ];
   return createTable(caption, headings, sites.map((site) => [
