@@ -1,5 +1,7 @@
 # An offset that follows the evidence, and noise in the selection
 
+The yearly figures here are too high, by [a fault of the observer](offset-in-the-selection.md#two-faults-of-the-observer) that was found later.
+
 ## Problem
 
 The [offset that followed the number of sites](offset-in-small-networks.md) let the rates alone isolate 27.3% of outcomes over a year at 400 small sites, against a target of 25%.

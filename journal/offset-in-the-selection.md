@@ -6,7 +6,7 @@ At 60 sites, the observer of the privacy study who asks in all dimensions isolat
 The rates alone gave 27% over a year. [Three earlier designs](offset-by-evidence.md#the-selection) had failed.
 
 Privacy figures are percent of 150 outcomes of `response`, at 60 sites of up to 2,500 cases with seed 3 and all dimensions. Their standard error is up to 4 points, but all rows share their outcomes and outages.
-The rejected designs are in the commit "Try offsets in the choice of the leading set".
+The rejected designs are in commit 43b28a07, where environment variables select them.
 
 ## Which output carries the information
 
