@@ -47,8 +47,8 @@ Variants therefore ran side by side in one cluster of 200 sites at 200 queries/s
 | every disk call raw | 5.90 | 129 | no | no |
 
 Wrong guess: that the scheduler around the disk calls was a quarter of a site. All of it is 17%, and the safe variants save 2 to 3% each.
-One file would change two stored formats and every reader of the ledger for at most 3%. The replies of a round already share one write:
-the socket writes equalled the wakeups.
+One file would change two stored formats and every reader of the ledger for at most 3%. The replies of a round already share one write unless its commit takes over about 2 ms:
+sites sent [293 packets for the relays' 231](site-query-cost.md#bytes). A longer hold would add a slow disk to every replay.
 
 The gain from a heap in huge pages suggested that TLB misses are the cost, so the program's code and constants now move there too. All processes of one file share those pages.
 An [earlier trial](site-query-cost.md#tried-and-not-kept) had shown too little. Side by side, on 39 or 40 sites each, in µs per socket read:
