@@ -74,5 +74,29 @@ spent 11% on encoding an unchanged watermark. Those three are removed; their gai
 A single cold thread needed 128, 125 and 88 µs, which agrees with the 2% that `O_DIRECT` saved a site. The last row avoids the write of the inode's timestamp.
 It is durable only on some file systems, and one with a journal makes no such write anyway.
 
+### The first bottleneck of a large network
+
+On a quiet 32-core AMD EPYC machine the one disk completed 13,000 to 18,500 writes a second, or 4,500 to 6,000 syncs. Most commits took 256 to 1,000 ms at 2,000 sites,
+and the store's syncs queued behind them. The first guess had been CPU, because the disk of the table above is five times as fast.
+
+A saturated disk gives each site one commit per turn. The pacer's pause ended at 30 ms, so sites spent the turn in the disk's queue, where a new charge cannot join a commit and the store waits too.
+The pause now grows with the queueing delay of two consecutive commits, above the fastest one seen. A disk that is merely slow keeps the old pause.
+Cold runs of 15 s, one each, on a host with varying steal time:
+
+| sites, rate | factor | mean commit, ms | mean save, ms | misses | p50, p99 ms | CPU ms per query |
+|---|---|---|---|---|---|---|
+| 1,000, 1,000/s | none | 238 | 404 | 51% | | 26.0 |
+| | 4 | 88 | 299 | 42% | | 26.3 |
+| | **10** | 36 | 179 | 14% | | 25.6 |
+| | no disk (tmpfs), as a bound | 0 | 46 | 3 of 15,000 | 295, 568 | 23.9 |
+| 2,000, 200/s | 4 | 582 | 660 | 37% | | 146 |
+| | no disk | 0 | 50 | 1 of 3,000 | 320, 783 | 122 |
+
+Those runs limited the pause to 300 ms. That was too short for 2,000 sites, so it is now 500.
+There the audit logs alone ask for up to 2,000 syncs a second, which the pacer cannot delay. One file for ledger and log would therefore gain far more than its 3% of CPU.
+It would still leave a turn of about 300 ms, so 2,000 sites need more than one such disk for a p99 of 400 ms. A hospital has its own.
+
+2,000 sites were ready in 31 to 47 s. Under load they had 12.6 MB each, the 190 relays 58 MB, the ten entries 283 MB and the store nodes 337 MB: 39 GiB in all.
+
 **A fifth of 400 sites on a disk of 300 operations/s still miss p99 of 400 ms.** A first release must be on the disk before it is sent, and a new profile is one at most of those 80 sites.
 Even with one operation per commit, their turn takes 267 ms on top of the 165 ms of the network. This was calculated; the last measurement is [1,187 ms](site-query-cost.md#a-shared-disk-of-300-operations-a-second).

@@ -13,10 +13,11 @@ import (
 )
 
 // auditedJournal records each durable ledger frame in the audit log, so that the export
-// can report its loss. The ledger syncs after each Append.
+// can report its loss, and paces the commits. The ledger syncs after each Append.
 type auditedJournal struct {
 	ledger.Journal
 	auditLog   *audit.Log
+	pacer      *commitPacer
 	digest     uint64
 	appendTime time.Time
 }
@@ -29,7 +30,9 @@ func (j *auditedJournal) Append(frame []byte) error {
 func (j *auditedJournal) Sync() error {
 	err := j.Journal.Sync()
 	if err == nil {
-		j.auditLog.RecordLedgerFrame(j.appendTime, time.Now(), j.digest)
+		now := time.Now()
+		j.auditLog.RecordLedgerFrame(j.appendTime, now, j.digest)
+		j.pacer.startPause(now.Sub(j.appendTime))
 	}
 	return err
 }
@@ -67,8 +70,6 @@ func (s *site) commitLedger(context.Context) error {
 	})
 	err := s.ledger.Commit()
 	stopWatchdog()
-	duration := time.Since(start)
-	s.metrics.commitSeconds.Observe(duration.Seconds())
-	s.commitPacer.startPause(duration)
+	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 	return err
 }

@@ -118,13 +118,16 @@ func run(ctx context.Context, cfg *config.Site, runtime node.Runtime, beforeServ
 	if err != nil {
 		return err
 	}
+	syncStart := time.Now()
 	_ = journal.Preallocate() // A site starts on a full disk too, and its first commit reports the error.
+	syncDuration := time.Since(syncStart)
 	auditLog, err := audit.OpenLog(filepath.Join(cfg.DataDir, datadir.AuditDirectoryName))
 	if err != nil {
 		return errors.Join(err, journal.Close())
 	}
 	s, err := newSite(cfg, runtime, journal, auditLog)
 	if err == nil {
+		s.commitPacer.minDuration = syncDuration
 		err = beforeServe(s)
 	}
 	if err == nil {
@@ -160,7 +163,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile, onCall: s.handleCall,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
-	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
+	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog, pacer: &s.commitPacer}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
 	options.SaveCheckpoint = func(checkpoint ledger.Checkpoint) error { return ledger.WriteCheckpoint(cfg.DataDir, checkpoint) }
 	rand.Read(options.Owner[:])
 	s.ledger = ledger.New(options)
