@@ -128,7 +128,7 @@ func (l *layout) checkFieldCount(fields []string) error {
 		namedCount--
 	}
 	if len(fields) < namedCount {
-		return fmt.Errorf("%s, but the header has %d; remove the row if it is a total or a comment", formatCount(len(fields), "field"), namedCount)
+		return fmt.Errorf("%s, but the header has %d; export again if the file is truncated, or remove the row if it is a total or a comment", formatCount(len(fields), "field"), namedCount)
 	}
 	isShifted := slices.ContainsFunc(fields[namedCount:], hasText) || (len(fields) > len(l.foldedHeader) && l.positions[columnBiomarkers] != namedCount-1)
 	// An unquoted separator in the biomarkers can move values to a later column without a name.

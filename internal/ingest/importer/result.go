@@ -18,7 +18,7 @@ const (
 	reasonNotEvaluable    = "the outcome is missing or not evaluable"
 	reasonNoEndpoint      = "the response is missing or not evaluable, and the dates decide no other endpoint"
 	reasonImplausibleDate = "a date is a placeholder, in the future or before the birth; it is read as unknown"
-	reasonOtherDrug       = "the drugs are unresolved or outside the network's therapies; the course is stored, and counts if the network adds one of them"
+	reasonOtherDrug       = "only from answers by drug class, because the drugs are unresolved or outside the network's therapies; the course is stored, and counts by regimen"
 	reasonIgnoredType     = "the mapping ignores the diagnosis"
 	reasonUnresolvedType  = "the cancer type is unresolved"
 	reasonInvalidRow      = "the row has an error"
@@ -57,7 +57,7 @@ type Result struct {
 	PatientCount int
 	// Errors lists every row and cell that prevents an import.
 	Errors []Remark
-	// Dropped lists every other row, course or patient that no answer counts.
+	// Dropped lists every other row, course or patient that no answer by drug class counts.
 	Dropped []Remark
 	// Notes lists the values that were left out or generalized, and the files that were not read.
 	Notes []Remark

@@ -37,10 +37,23 @@ func (s *Status) DescribeUnconfirmedGrowth() string {
 	if s.Budget == nil || s.Budget.Growth == nil || s.Budget.Growth.IsConfirmed {
 		return ""
 	}
-	growth := s.Budget.Growth
-	limit := max(s.Budget.Limit, growth.PointsPerPatient*uint64(s.ImportedPatientCount)+growth.AllowancePoints)
 	return fmt.Sprintf("The disclosure limit is %d points for the %d imported patients. It rises by %d points for each patient that an import adds, "+
-		"without a further approval. That is an average: a patient with rare findings carries many more points.", limit, s.ImportedPatientCount, growth.PointsPerPatient)
+		"without a further approval. That is an average: a patient with rare findings carries many more points.",
+		s.computeLimitOnceEnabled(), s.ImportedPatientCount, s.Budget.Growth.PointsPerPatient)
+}
+
+// computeLimitOnceEnabled includes the imported patients that a paused site has not published. s.Budget.Growth must not be nil.
+func (s *Status) computeLimitOnceEnabled() uint64 {
+	growth := s.Budget.Growth
+	return max(s.Budget.Limit, growth.PointsPerPatient*uint64(s.ImportedPatientCount)+growth.AllowancePoints)
+}
+
+// DescribePendingLimit states the limit that enabling the site would set, or returns "" if that is the current one.
+func (s *Status) DescribePendingLimit() string {
+	if s.Budget == nil || s.Budget.Growth == nil || s.Mode == ModeEnabled || s.computeLimitOnceEnabled() == s.Budget.Limit {
+		return ""
+	}
+	return fmt.Sprintf("%d points for the %d imported patients", s.computeLimitOnceEnabled(), s.ImportedPatientCount)
 }
 
 // Describe returns the growth in words.

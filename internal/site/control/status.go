@@ -59,6 +59,9 @@ func (s *Status) WriteText(output io.Writer) {
 		printLine("Denied", "%s", requester)
 	}
 	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
+	if pendingLimit := s.DescribePendingLimit(); pendingLimit != "" {
+		printLine("Once enabled", "a limit of %s", pendingLimit)
+	}
 	if s.Budget.Growth != nil {
 		printLine("Limit growth", "%s", s.Budget.Growth.Describe())
 	}

@@ -84,13 +84,12 @@ func newBudgetCard(r *http.Request, status *control.Status) *html.Node {
 		return newField(label, buttonLabel, "name", name, "type", "number", "min", "0", "required", "", "value", cmp.Or(r.PostForm.Get(name), current))
 	}
 	state := fmt.Sprintf("%s of %s points spent", formatCount(budget.Spent), formatCount(budget.Limit))
-	if budget.Limit == 0 && budget.Growth.PointsPerPatient > 0 {
-		state = "The limit applies once the site is enabled"
-	}
+	pendingLimit := status.DescribePendingLimit()
 	needsConfirmation := !budget.Growth.IsConfirmed && status.Mode == control.ModeEnabled
 	return newCard(title, attributes{"id", "budget"},
 		newElement("p.state", state),
 		newElement("progress", attributes{"value", fmt.Sprint(budget.Spent), "max", fmt.Sprint(max(budget.Limit, 1)), "aria-label", "Points spent"}),
+		includeIf(pendingLimit != "", newHint(fmt.Sprintf("Once the site is enabled, the limit is %s.", pendingLimit))),
 		includeIf(budget.Warning != "", newNotice(notice{noticeCaution, budget.Warning})),
 		newFacts("Forecast", budget.DescribeForecast(), "Growth of the limit", budget.Growth.Describe(),
 			"One requester", fmt.Sprintf("may spend %s points", formatCount(budget.RequesterLimit))),

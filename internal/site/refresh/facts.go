@@ -36,7 +36,7 @@ const (
 )
 
 var fieldNames = [fieldCount]string{
-	"cancer type", "stage", "line", "therapy", "biomarker", "response outcome", "outcome", "regimen", "earlier line", "ECOG",
+	"cancer type", "stage", "line", "therapy", "biomarker", "response outcome", "landmark outcome", "regimen", "earlier line", "ECOG",
 }
 
 // tolerance is how many of a group's patients may change: a constant, which suits small groups, plus a share.

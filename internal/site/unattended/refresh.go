@@ -108,15 +108,16 @@ func (j *refreshJob) importExport(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	options := j.options
+	options.Reader.MappingFile, err = j.selectMappingFile()
+	if err != nil {
+		return err
+	}
 	source, err := fetchExport(ctx, j.settings, directory)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSource, err)
 	}
-	options := j.options
 	options.Path, options.Reader.Format, options.IsUnattended = source.path, j.settings.Format, true
-	if _, err := os.Stat(j.settings.MappingFile); !errors.Is(err, fs.ErrNotExist) {
-		options.Reader.MappingFile = j.settings.MappingFile
-	}
 	options.OnExportRead = func(result *importer.Result, active *definition.Definition) error {
 		if err := source.checkUnmodified(); err != nil {
 			return fmt.Errorf("%w: %w", errSource, err)
@@ -129,4 +130,23 @@ func (j *refreshJob) importExport(ctx context.Context) (err error) {
 	}
 	j.report.Import, err = versions.Import(ctx, j.cfg, j.configured, options)
 	return err
+}
+
+// selectMappingFile returns the path of mapping_file, or "" if neither that exists nor the last import had a mapping.
+// Without its mapping an export is read differently, and can change too few patients for the import's checks.
+func (j *refreshJob) selectMappingFile() (string, error) {
+	path := j.settings.MappingFile
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	store, err := versions.NewStore(j.cfg, nil)
+	if err != nil {
+		return "", err
+	}
+	head, _ := store.ReadHead() // versions.Import reports a damaged head.
+	if head.MappingFile != "" {
+		return "", fmt.Errorf("the last import used the mapping %s, but mapping_file %s does not exist. Copy that mapping there, or set mapping_file in %s; "+
+			"to import without a mapping, create the file with the line `version = %d`", head.MappingFile, path, config.RefreshFileName, mapping.FormatVersion)
+	}
+	return "", nil
 }

@@ -75,6 +75,20 @@ func TestSmallLossNeedsADeclarationOrConfirmation(t *testing.T) {
 	site.requireResult(commandSettings, defaults, control.RefreshSucceeded, "")
 }
 
+func TestRefreshNeedsTheMappingOfTheLastImport(t *testing.T) {
+	site := newStoppedSite(t)
+	site.writeCases(40, "p40,LUAD,IV,1,platinum,shrunk,\n")
+	options := versions.ImportOptions{Path: filepath.Join(site.directory, "cases.csv")}
+	options.Reader.MappingFile = site.writeFile("first.toml", "version = 1\n[outcomes]\nshrunk = 'PR'\n")
+	_, err := versions.Import(t.Context(), site.cfg, definition.DefaultDefinition(), options)
+	require.NoError(t, err)
+	// No attempt may create an empty mapping_file, which the next one would use.
+	for _, isDryRun := range []bool{true, false, false} {
+		site.requireResult(commandSettings, versions.ImportOptions{IsDryRun: isDryRun}, control.RefreshFailed, "used the mapping "+options.Reader.MappingFile)
+	}
+	site.requireResult(commandSettings+"mapping_file = 'first.toml'\n", versions.ImportOptions{}, control.RefreshSucceeded, "")
+}
+
 func TestEveryFailureIsRecorded(t *testing.T) {
 	for _, test := range []struct {
 		settings       string

@@ -53,6 +53,8 @@ type Head struct {
 	Pruned control.VersionName `cbor:",omitzero"`
 	// ColumnUsage is that of the last import, for the checks of the next one.
 	ColumnUsage importer.ColumnUsage `cbor:",omitzero"`
+	// MappingFile is the path that the last import was given. It is empty if that had no mapping, or was made by an earlier release.
+	MappingFile string `cbor:",omitempty"`
 }
 
 // CheckPruning fails if the published version may have sent a packet that a later one in the lineage has forgotten.
