@@ -181,6 +181,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Independent checks of the grammar and the method pages](independent-corpus.md) | current |
 | [Operating a network from its documents alone](operator-check.md) | current |
 | [Checks that had been eased](restored-checks.md) | current |
+| [Fault scripts and tests that ordered changes outdated](outdated-fault-scripts.md) | current |
 | [Review of every caveat](caveats.md) | current |
 | [Design review](design-review.md) | current |
 | [Audit of the code against what it relies on](dependency-audit.md) | current |
