@@ -89,6 +89,12 @@ func TestRefreshNeedsTheMappingOfTheLastImport(t *testing.T) {
 	site.requireResult(commandSettings+"mapping_file = 'first.toml'\n", versions.ImportOptions{}, control.RefreshSucceeded, "")
 }
 
+func TestRepeatedErrorDoesNotHideAnother(t *testing.T) {
+	site := newStoppedSite(t)
+	site.writeCases(40, strings.Repeat("p40,LUAD\n", 30)+"p41,LUAD,IV\n")
+	site.requireResult(commandSettings, versions.ImportOptions{}, control.RefreshRefused, "\nrow 72: 3 fields")
+}
+
 func TestEveryFailureIsRecorded(t *testing.T) {
 	for _, test := range []struct {
 		settings       string

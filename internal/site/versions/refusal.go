@@ -19,14 +19,22 @@ type invalidExportError struct{ error }
 func (e invalidExportError) Unwrap() error { return e.error }
 
 // describeInvalidExport completes err, the result of export.CheckImportable, which names the first error.
-// An unattended import lists further ones, because it keeps no export for `site check`.
+// An unattended import lists further ones, a few per reason, because it keeps no export for `site check`.
 func describeInvalidExport(err error, export *importer.Result, options *ImportOptions) error {
-	const maxListedErrorCount = 20
+	const maxListedErrorCount, maxCountPerReason = 20, 3
 	if !options.IsUnattended {
 		return invalidExportError{fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)}
 	}
-	for index := 1; index < min(len(export.Errors), maxListedErrorCount); index++ {
-		err = fmt.Errorf("%w\n%s: %s", err, export.Errors[index].Location, export.Errors[index].Reason)
+	listedCount, countsByReason := 0, map[string]int{}
+	for _, remark := range export.Errors {
+		countsByReason[remark.Reason]++
+		if countsByReason[remark.Reason] > maxCountPerReason || listedCount == maxListedErrorCount {
+			continue
+		}
+		if listedCount > 0 {
+			err = fmt.Errorf("%w\n%s: %s", err, remark.Location, remark.Reason)
+		}
+		listedCount++
 	}
 	return invalidExportError{err}
 }
