@@ -29,7 +29,7 @@ Wrong guess: that the patterns were most of the initialization. The largest rema
 | no huge pages for a site's heap (not kept) | 12.9 MB, 7.12 ms of CPU per second | 11.2 MB, 7.61 ms |
 
 A coordinator of 2,000 sites had 100 MB, twice its live heap of 52 MB. Of that, 15 MB were connection buffers that one catalog or directory had grown,
-and 12 MB the benchmark's 20,000 tokens. A buffer is now released after two heartbeat intervals of little use, and only entries grow their heap in advance.
+and 12 MB the benchmark's 20,000 tokens. A buffer is now released after two heartbeat intervals of little use, and only entries grow their heap in advance. Together that left a relay 58 MB under load.
 
 ## The cost of a round
 
@@ -95,6 +95,9 @@ Cold runs of 15 s, one each, on a host with varying steal time:
 Those runs limited the pause to 300 ms. That was too short for 2,000 sites, so it is now 500.
 There the audit logs alone ask for up to 2,000 syncs a second, which the pacer cannot delay. One file for ledger and log would therefore gain far more than its 3% of CPU.
 It would still leave a turn of about 300 ms, so 2,000 sites need more than one such disk for a p99 of 400 ms. A hospital has its own.
+
+Each budget reservation also made its relay rewrite the store watermark within a second: up to 200 KB with a register for each site, and 8.5% of a relay's CPU at 2,000 sites.
+The one field that changes now has a file of 36 bytes. The large file then stayed unchanged under load; the gain at 2,000 sites was not measured.
 
 2,000 sites were ready in 31 to 47 s. Under load they had 12.6 MB each, the 190 relays 58 MB, the ten entries 283 MB and the store nodes 337 MB: 39 GiB in all.
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/durable"
@@ -23,6 +24,9 @@ const WatermarkFileName = "store-watermark.json"
 
 const (
 	watermarkFormatVersion = 1
+	// chosenFileSuffix names a file beside the watermark with the encoding of Client.latestChosen. It is separate, because
+	// each budget reservation through a relay changes it, and the watermark has a register for each site.
+	chosenFileSuffix = ".chosen"
 	// watermarkInterval is how far the file can lag. It also bounds the waits for the store and for the disk at the end.
 	watermarkInterval = time.Second
 	watchTimeout      = 5 * time.Second
@@ -37,8 +41,6 @@ type watermark struct {
 	LatestDigest []byte                              `json:"latest_digest,omitempty"`
 	Registers    map[string]proposer.RegisterVersion `json:"registers"`
 	Witness      witness                             `json:"witness"`
-	// LatestChosen is empty, or the encoding of Client.latestChosen.
-	LatestChosen []byte `json:"latest_chosen,omitempty"`
 }
 
 func computeDigest(value kv.Value) []byte {
@@ -50,14 +52,19 @@ func computeDigest(value kv.Value) []byte {
 	return hash.Sum(nil)
 }
 
-// watermarkFile is the file of one run of a client.
-type watermarkFile struct {
-	path   string
-	logger *slog.Logger
-	// previous is the content at the start, or zero.
-	previous  watermark
+// stateFile is a file that is written only when its content changes.
+type stateFile struct {
+	path      string
+	logger    *slog.Logger
 	saved     []byte
 	hasFailed bool
+}
+
+// watermarkFile holds the files of one run of a client.
+type watermarkFile struct {
+	main, chosen stateFile
+	// previous is the content at the start, or zero.
+	previous watermark
 	// encoded is the last result of encodeWatermark. encodedDirectory has its registers, and encodedHead the other fields.
 	encoded, encodedHead []byte
 	encodedDirectory     *kv.Directory
@@ -65,13 +72,14 @@ type watermarkFile struct {
 
 // openWatermark makes SyncDirectory compare the store with the file at path before it first returns.
 func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile {
-	file := &watermarkFile{path: path, logger: logger}
+	file := &watermarkFile{main: stateFile{path: path, logger: logger}, chosen: stateFile{path: path + chosenFileSuffix, logger: logger}}
 	if err := durable.ReadJSON(path, watermarkFormatVersion, &file.previous); err == nil {
 		c.unverifiedWatermark.Store(&file.previous)
+		file.chosen.saved, _ = os.ReadFile(file.chosen.path) // It is absent before the first write.
 	} else if file.previous = (watermark{}); !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("a rollback of the store since the last run can go unnoticed", "error", err)
 	}
-	if entries, err := protocol.ParseEntries(file.previous.LatestChosen); err == nil && len(entries) > 0 {
+	if entries, err := protocol.ParseEntries(file.chosen.saved); err == nil && len(entries) > 0 {
 		c.announceChosen(entries[0])
 	}
 	c.guard.mutex.Lock()
@@ -80,8 +88,16 @@ func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile 
 	return file
 }
 
+// save writes nothing if encoded, the result of encodeWatermark, is nil.
+func (f *watermarkFile) save(encoded []byte, latestChosen *protocol.Entry) {
+	f.main.save(encoded)
+	if encoded != nil && latestChosen != nil {
+		f.chosen.save(protocol.AppendEntry(nil, *latestChosen))
+	}
+}
+
 // save writes data unless it is nil or the file holds it.
-func (f *watermarkFile) save(data []byte) {
+func (f *stateFile) save(data []byte) {
 	if data == nil || bytes.Equal(data, f.saved) {
 		return
 	}
@@ -115,7 +131,7 @@ func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
 				}
 				cancel()
 			}
-			file.save(c.guard.encodeWatermark(file))
+			file.save(c.guard.encodeWatermark(file), c.latestChosen.Load())
 		}
 	}()
 	return func() {
@@ -133,7 +149,7 @@ func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
 func (c *Client) WatchForRollback(ctx context.Context, path string, logger *slog.Logger) {
 	file := c.openWatermark(path, logger)
 	var latest []byte
-	defer func() { file.save(latest) }()
+	defer func() { file.save(latest, c.latestChosen.Load()) }()
 	for ticks := time.Tick(watermarkInterval); ; {
 		roundContext, cancel := context.WithTimeout(ctx, watchTimeout)
 		_, err := c.SyncDirectory(roundContext)
@@ -179,9 +195,6 @@ func (g *rollbackGuard) encodeWatermark(file *watermarkFile) []byte {
 		current.LatestKey, current.LatestDigest = []byte(key), computeDigest(value)
 	} else if previous.RestoreVersion == restoreVersion {
 		current.LatestKey, current.LatestDigest = previous.LatestKey, previous.LatestDigest
-	}
-	if latest := g.client.latestChosen.Load(); latest != nil {
-		current.LatestChosen = protocol.AppendEntry(nil, *latest)
 	}
 	// There is a register for each site, and an idle client changes nothing.
 	head, _ := json.Marshal(current) // The type has nothing that fails.
