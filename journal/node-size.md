@@ -27,6 +27,11 @@ Wrong guess: that the patterns were most of the initialization. The largest rema
 |---|---|---|
 | lazy patterns, and a reply arena that grows on demand; measured together on 39 idle sites | 13.5 to 24.4 MB, mean 17.3 | 9.2 to 19.7, mean 12.0 |
 | no huge pages for a site's heap (not kept) | 12.9 MB, 7.12 ms of CPU per second | 11.2 MB, 7.61 ms |
+| huge pages from half resident instead of a quarter (not kept) | 12.1 MB, 6.14 ms | 11.4 MB, 6.35 ms |
+| free memory and move the heap 4 s after the start (not kept) | 12.1 MB, 6.14 ms | 11.8 MB, 6.23 ms |
+
+After its first start an idle site has 9.1 to 11.9 MB with up to 1,400 patients, 13.3 MB with 2,000, and 18 to 21 MB with 4,000 to 5,000.
+The limit of 12 MB thus holds only for the first group. Huge pages account for about 1.7 MB, and stay because CPU is scarcer than memory at 2,000 sites.
 
 A coordinator of 2,000 sites had 100 MB, twice its live heap of 52 MB. Of that, 15 MB were connection buffers that one catalog or directory had grown,
 and 12 MB the benchmark's 20,000 tokens. A buffer is now released after two heartbeat intervals of little use, and only entries grow their heap in advance. Together that left a relay 58 MB under load.
