@@ -45,6 +45,8 @@ The second row is the commit "Withhold small new packets that a query does not n
 - **A guess does not open the reserve.** An estimate that filters had divided counted as rare, so profiles of a few thousand patients drained the reserve. Now only the coarse bounds themselves, or the replies, show a profile to be rare.
   At 160%, the rare profiles that meet a refusal fell from between 0.2 and 1.4% to 0; without a rule they are 12%.
 
+The later rule for [outages](withheld-packets.md#outages) raised the chosen row's last figure to 0.4%, so 160% is about where escalations begin.
+
 Starting earlier gains nothing and costs round trips. The last row is as good as the chosen one, but leaves a reserve of 3%, with which rare profiles were refused at 220% (0.3%, against 0.1% with 5%).
 At 220% every rule escalates 10 to 14% of the new profiles. Such a network needs higher limits.
 

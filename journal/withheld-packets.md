@@ -44,6 +44,37 @@ Of the first row's second round trips, 41 in 52 were for a profile of 200 to 1,0
 The median was meant for variants of one region, and gained nothing measurable. It stays because it replaced a special case for the largest holder.
 Every row but the last is one constant away from the code. The first is in the commit "Withhold small new packets that a query does not need".
 
+## Outages
+
+In a real cluster of 120 sites, 0.4 to 0.7% of the queries asked again. The study gave 0.69% for every third site, but only 0.24% without faults.
+The rest were for the evidence coverage: withheld bounds of 2 or 3% tip a query that lacks a few large sites. The same holds at 400 sites while a region is down.
+The entry knows which sites have no working stream, and now shrinks the set of minor sites with their share.
+
+| patients at offline sites | waits for a late site | second round trips, before | after |
+|---|---|---|---|
+| 2% | 0.45% | 0.08% | 0.08% |
+| 4% | 0.60% | 0.33% | 0.08% |
+| 5% | 0.85% | 1.02% | 0.12% |
+| 6.6% | 5.2% | 4.28% | 0.43% |
+| 2% of the sites, drawn for each query | 0.48% | 0.11% | 0.07% |
+
+Sites of about 3,500 to 8,000 patients therefore pay for what is asked during an outage. The five-year study has no outages, so it does not show that cost.
+
+## A real cluster
+
+120 sites with 5 million patients and 15 regions on 16 cores, under the benchmark's conditions at 200 queries/s for 20 s. Three seeds, alternating with a build that states no demand. The other cores were busy.
+
+| | no demand | before the rule for outages |
+|---|---|---|
+| points spent, thousands | 208, 206, 202 | 160, 158, 152 |
+| ledger fsyncs, thousands | 101, 104, 99 | 96, 97, 93 |
+| second round trips in 4,000 queries | 0 | 15, 29, 18 |
+| p50, ms | 155, 155, 155 | 155, 155, 156 |
+| p99, ms | 192, 185, 184 | 236, 201, 185 |
+| CPU per query, ms | 16.4, 15.5, 15.1 | 15.9, 15.1, 16.2 |
+
+Withholding saves a quarter of the points but only 6% of the fsyncs, because a free packet's first release is journaled too. It saves no measurable CPU.
+
 ## The flag
 
 That commit counted withheld bounds as unheard for `missing_could_change_top`. At 400 sites that raised the flag from 7.06 to 7.54% of the answers.

@@ -121,7 +121,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
 		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
-		body:  q.encodeBody(q.Demand),
+		body:  q.encodeBody(planned.adjustDemand(q.Demand, now)),
 	}
 	m.queries[q.id] = q
 	for index, plan := range planned.plans {

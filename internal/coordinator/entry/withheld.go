@@ -23,6 +23,21 @@ func (e *Entry) stateDemand(q *Query) withholding.Demand {
 	return e.Catalogs.GetEstimator(e.Mirror.GetRoster()).StateDemand(coverage.NewLookup(q.Profile, q.Definition))
 }
 
+// adjustDemand applies withholding.Demand.AllowForAbsence for the sites that are offline or have no working stream.
+func (r *routes) adjustDemand(demand withholding.Demand, now time.Duration) withholding.Demand {
+	if demand.Floor == 0 {
+		return demand
+	}
+	var absentBound, totalBound int64
+	for index, site := range r.streams {
+		bound := int64(r.roster.Sites[index].PatientBound)
+		if totalBound += bound; len(site.workingRelays) == 0 || now < site.offlineUntil {
+			absentBound += bound
+		}
+	}
+	return demand.AllowForAbsence(absentBound, totalBound)
+}
+
 // isSuperseded reports whether an encoded reply to the request with requestIndex is no packet, and the site has been asked again since.
 func (s *siteInbox) isSuperseded(requestIndex int, data []byte) bool {
 	return requestIndex < int(s.firstRequestIndex) && (len(data) == 0 || evidence.PeekState(data) != evidence.Included)

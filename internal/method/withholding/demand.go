@@ -47,6 +47,17 @@ type Demand struct {
 	MaxTotalBound, MaxCoarseBound int32
 }
 
+// AllowForAbsence returns d with fewer minor sites, if those that cannot reply hold absentBound of the network's totalBound patients.
+// Withheld bounds would use up the rest of the evidence coverage, and so cause second requests. The smallest sites stay minor.
+func (d Demand) AllowForAbsence(absentBound, totalBound int64) Demand {
+	// The bounds of minor sites fall linearly between these absent shares, to minScale.
+	const ordinaryShare, outageShare, minScale = 0.03, 0.05, 0.4
+	excess := (float64(absentBound)/float64(max(totalBound, 1)) - ordinaryShare) / (outageShare - ordinaryShare)
+	scale := 1 - (1-minScale)*min(max(excess, 0), 1)
+	d.MaxTotalBound, d.MaxCoarseBound = int32(scale*float64(d.MaxTotalBound)), int32(scale*float64(d.MaxCoarseBound))
+	return d
+}
+
 // Sample is what the catalog of one site says about a profile without a token.
 type Sample struct {
 	// TotalBound is evidence.Bounds.Total, and CoarseBound the profile's bound in evidence.Bounds.Coarse.

@@ -45,6 +45,15 @@ func TestDemandFollowsTheCoarseBounds(t *testing.T) {
 	}
 }
 
+func TestOutageLeavesOnlyTheSmallestSitesMinor(t *testing.T) {
+	demand := Demand{IsCommon: true, Floor: 11, MaxTotalBound: 8001, MaxCoarseBound: 16}
+	for absentBound, expected := range map[int64]int32{0: 8001, 30: 8001, 40: 5600, 50: 3200, 900: 3200} {
+		if actual := demand.AllowForAbsence(absentBound, 1000); actual.MaxTotalBound != expected || actual.Floor != demand.Floor {
+			t.Errorf("with %d of 1,000 patients absent: got %+v, expected MaxTotalBound %d", absentBound, actual, expected)
+		}
+	}
+}
+
 func TestChooseAction(t *testing.T) {
 	common := Demand{IsCommon: true, Floor: 11, MaxTotalBound: 4096, MaxCoarseBound: 8}
 	repeated := Demand{IsCommon: true, IsRepeated: true}

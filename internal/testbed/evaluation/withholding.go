@@ -69,6 +69,14 @@ type withholdingGather struct {
 
 // runGather spends budgets, which follows the sites. If it is nil, no site has paid for a packet or has a limit.
 func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faults []fault, budgets []siteBudget) withholdingGather {
+	var absentBound, totalBound int64
+	for index, site := range n.sites {
+		bound := int64(evidence.RoundUpToBound(site.CaseCount))
+		if totalBound += bound; faults[index] == offline {
+			absentBound += bound
+		}
+	}
+	demand = demand.AllowForAbsence(absentBound, totalBound)
 	inputs := n.newInputs(q, answer.MethodVersion)
 	g := gather.New(inputs, func(index int) int32 { return computeBound(&q.replies[index].Packet) })
 	askSite := func(index int, demand withholding.Demand) {
