@@ -71,7 +71,7 @@ func Parse(parser *input.Parser, state State) View {
 	view, tumor := View{Entries: f.entries, Items: f.items}, state.Profile
 	if len(f.items) > 0 {
 		diagnosis, _ := notation.ParseDiagnosis(parser.Definition.Vocabulary, state.CancerType) // NormalizeReport returns the error
-		tumor.Biomarkers = f.selectMatches(diagnosis.CancerType)
+		tumor.Biomarkers = f.selectMatches(diagnosis.CancerType, state.TherapyLevel)
 	}
 	specific := profile.ListSpecificFindings(append(f.listFindings(true), f.listFindings(false)...))
 	tumor.Context = slices.DeleteFunc(specific, func(finding profile.Biomarker) bool { return slices.Contains(tumor.Biomarkers, finding) })

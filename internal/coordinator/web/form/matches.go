@@ -39,8 +39,8 @@ func (f *findingsField) listFindings(isMatched bool) (findings []profile.Biomark
 
 // selectMatches applies the explicit choices, and fills the free slots as a list's row would. Among equal ranks a typed finding
 // precedes a reopened one, which can stem from the wording of a diagnosis. It returns the findings that may be matched.
-func (f *findingsField) selectMatches(cancerType string) []profile.Biomarker {
-	f.recoverChoices(cancerType)
+func (f *findingsField) selectMatches(cancerType, therapyLevel string) []profile.Biomarker {
+	f.recoverChoices(cancerType, therapyLevel)
 	var candidates []Item
 	for index, item := range f.items {
 		if isMatched, isExplicit := f.getChoice(item); item.isFinding() && isExplicit {
@@ -80,7 +80,7 @@ func listBiomarkers(items []Item) (findings []profile.Biomarker) {
 }
 
 // recoverChoices records the matches of a reopened profile as explicit choices, unless they are the automatic ones.
-func (f *findingsField) recoverChoices(cancerType string) {
+func (f *findingsField) recoverChoices(cancerType, therapyLevel string) {
 	listItems := func(origin Origin) []Item {
 		return slices.DeleteFunc(slices.Clone(f.items), func(item Item) bool { return !item.isFinding() || f.entries[item.entryIndex].Origin != origin })
 	}
@@ -89,8 +89,8 @@ func (f *findingsField) recoverChoices(cancerType string) {
 		return
 	}
 	reopened := slices.Concat(matched, context)
-	automatic, _ := f.parser.Definition.NormalizeReport(profile.Profile{CancerType: cancerType, Biomarkers: listBiomarkers(reopened)}, f.parser.IsCatalogGene)
-	stated, _ := f.parser.Definition.NormalizeReport(profile.Profile{CancerType: cancerType, Biomarkers: listBiomarkers(matched), Context: listBiomarkers(context)}, f.parser.IsCatalogGene)
+	automatic, _ := f.parser.NormalizeConsultation(profile.Profile{CancerType: cancerType, TherapyLevel: therapyLevel, Biomarkers: listBiomarkers(reopened)})
+	stated, _ := f.parser.NormalizeConsultation(profile.Profile{CancerType: cancerType, TherapyLevel: therapyLevel, Biomarkers: listBiomarkers(matched), Context: listBiomarkers(context)})
 	isAutomatic := len(stated.Biomarkers) > 0 && slices.Equal(automatic.Biomarkers, stated.Biomarkers) // both are empty after an error, which Parse reports
 	for index, item := range reopened {
 		entry, isMatched := &f.entries[item.entryIndex], index < len(matched)
