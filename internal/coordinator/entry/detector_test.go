@@ -105,7 +105,7 @@ func TestResponseToAnEarlierQueryDoesNotHideASilentRelay(t *testing.T) {
 	f.now += 50 * time.Millisecond
 	f.sendResponse(silent, &wire.Response{QueryID: q.id + 1, ScatterID: 1})
 	for startedAt := f.now; !slices.Contains(f.runPoll(), silent.Name); {
-		if progress := f.Advance(q, 0, f.now); progress.WakeAt == 0 || f.now-startedAt > time.Second {
+		if progress := f.advanceQuery(q, f.now); progress.WakeAt == 0 || f.now-startedAt > time.Second {
 			t.Fatalf("after %v the progress is %+v, and the witnesses were not asked about %s", f.now-startedAt, progress, silent.Name)
 		}
 	}

@@ -82,6 +82,10 @@ type RelayConn struct {
 	wasResponsive bool
 	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
 	roundInterval, slack time.Duration
+	// startInterval is the length of the first rounds of a large network, until a response gives the actual one.
+	startInterval time.Duration
+	// isInLargeNetwork is set if the rounds are long at any load, because of the number of sites.
+	isInLargeNetwork bool
 	// lacksSpareCredit, isSufficient and isCongested are the reports of the last response.
 	lacksSpareCredit, isSufficient, isCongested bool
 	isClosed                                    bool
@@ -95,10 +99,18 @@ func (r *RelayConn) isReachable() bool {
 func (r *RelayConn) getTimeout() time.Duration {
 	timeout := r.latency.GetTimeoutWithMargin(gather.RetransmissionGrace) + r.slack
 	// Leaving a loaded relay halves the batches of both, so it gets time for the three writes that may be paced.
-	if r.lacksSpareCredit {
-		timeout += 3 * r.roundInterval
+	if r.lacksSpareCredit || r.isInLargeNetwork {
+		timeout += 3 * max(r.roundInterval, r.startInterval)
 	}
 	return timeout
+}
+
+// expectRounds takes the size of the network before each request.
+func (r *RelayConn) expectRounds(siteCount int, now time.Duration) {
+	maxInterval := wire.GetMaxRoundInterval(siteCount)
+	if r.isInLargeNetwork = maxInterval > wire.MaxRoundInterval; r.isInLargeNetwork && now-r.respondedAt >= gather.MinSiteTimeout {
+		r.startInterval = maxInterval
+	}
 }
 
 // getRoundTrip limits the round trip of the heartbeats. After a partition or a pause, that is as long as the fault was.
@@ -174,6 +186,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		}
 		m.recordPathQuality(source, &response, now)
 		source.unansweredSince, source.respondedAt, source.lacksSpareCredit = 0, now, !response.HasSpareCredit
+		source.startInterval = 0
 		m.rerouteBudget.RecordResponse()
 		if response.RoundInterval != source.roundInterval {
 			source.roundInterval = response.RoundInterval

@@ -157,6 +157,7 @@ func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Durat
 func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent := &q.requests[requestIndex]
 	relay := sent.relay
+	relay.expectRounds(len(q.sites), now)
 	if previous := relay.plans[sent.slot]; previous != sent.plan {
 		relay.plans[sent.slot] = sent.plan
 		if previous == nil || !previous.hasSameContent(sent.plan) {
