@@ -116,7 +116,7 @@ func writeCoverage(text *bytes.Buffer, answer *client.Answer, view *AnswerView) 
 	fmt.Fprintf(text, "Sites: %d included, %d abstained (too few matches), %d refused, %d missing\n",
 		len(answer.Included), len(answer.Abstained), len(answer.Refused), len(answer.Missing))
 	if answer.WithheldSiteCount > 0 {
-		fmt.Fprintf(text, "  Abstained with a small packet that this answer did not need: %d\n", answer.WithheldSiteCount)
+		fmt.Fprintf(text, "  Abstained with at most 10 matching patients, whom this answer did not need: %d\n", answer.WithheldSiteCount)
 	}
 	for _, group := range view.UnheardSites {
 		fmt.Fprintln(text, " ", group)

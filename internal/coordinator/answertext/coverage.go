@@ -112,9 +112,11 @@ func listCoverageFigures(answer *client.Answer) []ViewFigure {
 	return []ViewFigure{sites, patients}
 }
 
-// canRetry ignores a spent budget and a duplicate, which do not change with time.
+// lastingReasons are the causes of an unheard site that do not change with time. A site also gives requester_limit to a denied requester.
+var lastingReasons = []string{"budget_exhausted", "requester_limit", duplicateReason}
+
 func canRetry(answer *client.Answer) bool {
 	return len(answer.Reasons) > 0 && slices.ContainsFunc(slices.Concat(answer.Missing, answer.Refused), func(site client.UnheardSite) bool {
-		return site.Reason != "budget_exhausted" && site.Reason != duplicateReason && (site.MayHoldCases || slices.Contains(answer.Reasons, "site_coverage"))
+		return !slices.Contains(lastingReasons, site.Reason) && (site.MayHoldCases || slices.Contains(answer.Reasons, "site_coverage"))
 	})
 }

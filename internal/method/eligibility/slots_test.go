@@ -113,6 +113,29 @@ func TestRegimenForAResistanceVariantHasNoWarning(t *testing.T) {
 	}
 }
 
+func TestRankingWithoutTheStandardRegimenHasAWarning(t *testing.T) {
+	for _, test := range []struct {
+		cancerType, findings    string
+		priorNames, rankedNames []string
+		isWarned                bool
+	}{
+		{"BLCA", "FGFR3:S249C", []string{"pembrolizumab"}, []string{"platinum", "taxane"}, true},
+		{"BLCA", "FGFR3:S249C", []string{"pembrolizumab"}, []string{"platinum", "erdafitinib"}, false},
+		{"BLCA", "FGFR3:S249C", []string{"erdafitinib"}, []string{"platinum", "taxane"}, false},
+		{"BLCA", "FGFR3:S249C", []string{"pembrolizumab"}, nil, false},
+		{"BLCA", "TP53:R175H", []string{"pembrolizumab"}, []string{"platinum", "taxane"}, false},
+		{"PAAD", "BRCA2", nil, []string{"gemcitabine + platinum", "FOLFIRINOX"}, false},
+	} {
+		p := profile.Profile{
+			CancerType: test.cancerType, Biomarkers: profile.SplitBiomarkers(test.findings), PriorTherapies: test.priorNames, TherapyLevel: profile.LevelRegimen,
+		}
+		warnings := eligibility.FindWarnings(p, definition.DefaultDefinition().ListAssessedRows(p), test.rankedNames)
+		if slices.ContainsFunc(warnings, func(w profile.Warning) bool { return w.Code == eligibility.WarningUnlistedStandard }) != test.isWarned {
+			t.Errorf("%+v: the warnings are %v", test, warnings)
+		}
+	}
+}
+
 func TestOnlyARegimensOwnVariantInTheContextIsWarnedAbout(t *testing.T) {
 	for finding, expected := range map[string]bool{"KRAS:G12C": true, "KRAS:G12D": false} {
 		p := profile.Profile{CancerType: "LUAD", Context: profile.SplitBiomarkers(finding), TherapyLevel: profile.LevelRegimen}

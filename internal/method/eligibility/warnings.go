@@ -62,6 +62,7 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		}
 	}
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
+	warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames)...)
 	for _, b := range slices.CompactFunc(untargeted, func(a, b profile.Biomarker) bool { return a.Gene == b.Gene }) {
 		warnings = append(warnings, profile.Warning{Code: WarningNoTargetedTherapy, Gene: b.Gene, Message: fmt.Sprintf(
 			"None of the compared therapies targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)})
@@ -82,15 +83,44 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 // listUnlistedStandards returns a warning for each of findings, which select no therapy of the network, that has an untried standard of care.
 func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings []profile.Warning) {
 	for _, finding := range findings {
-		isUntriedStandard := func(use *rule) bool {
-			return use.IsPreferred && use.containsType(p) && use.namesFinding(finding) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
-		}
-		if slices.ContainsFunc(loadRules().Uses, isUntriedStandard) {
+		if p.hasUntriedStandard(finding) {
 			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: fmt.Sprintf(
 				"%s has a standard therapy that this network does not compare.", finding)})
 		}
 	}
 	return warnings
+}
+
+// listUnrankedStandards returns a warning for each matched finding with an untried standard of care,
+// if a ranking by regimen has no row for that finding although the rules allow one.
+func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string) (warnings []profile.Warning) {
+	if !p.IsRegimenLevel() || len(rankedNames) == 0 {
+		return nil
+	}
+	for _, finding := range p.Biomarkers {
+		isSelected := func(therapy Therapy) bool {
+			return slices.ContainsFunc(therapy.evaluateComponents(p), func(e evaluation) bool { return e.isSelectedBy(finding) })
+		}
+		isRanked := func(therapy Therapy) bool { return slices.Contains(rankedNames, therapy.Name) && isSelected(therapy) }
+		if !p.hasUntriedStandard(finding) || slices.ContainsFunc(therapies, isRanked) {
+			continue
+		}
+		index := slices.IndexFunc(therapies, func(therapy Therapy) bool {
+			return isSelected(therapy) && assessRegimen(therapy.evaluateComponents(p)).Standing == StandingTargeted
+		})
+		if index >= 0 {
+			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: fmt.Sprintf(
+				"%s has a standard therapy, but the ranking includes no regimen for it, such as %s.", finding, therapies[index].Name)})
+		}
+	}
+	return warnings
+}
+
+// hasUntriedStandard reports whether finding selects a standard of care that has not failed for p.
+func (p *patient) hasUntriedStandard(finding profile.Biomarker) bool {
+	return slices.ContainsFunc(loadRules().Uses, func(use *rule) bool {
+		return use.IsPreferred && use.containsType(p) && use.namesFinding(finding) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
+	})
 }
 
 // FindLeaderWarnings returns a warning for each of leaderNames, the therapies ranked or

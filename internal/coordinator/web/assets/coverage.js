@@ -47,7 +47,7 @@ export function renderCoverage(answer, view) {
   return html.section({ class: "coverage" }, html.h2("Coverage"),
     html.dl({ class: "figures" }, view.coverage.map((figure) => renderFigure(figure.value, figure.label, figure.note, figure.is_failing)), renderEvidenceAge(answer)),
     view.unheard_sites.length > 0 && html.div({ class: "unheard" }, view.unheard_sites.map(renderUnheardSites)),
-    answer.withheld_site_count > 0 && html.p(`${formatCount(answer.withheld_site_count, "abstaining site")} kept back a small packet that this answer did not need.`),
+    answer.withheld_site_count > 0 && html.p(`${formatCount(answer.withheld_site_count, "abstaining site")} had at most 10 matching patients each, whom this answer did not need.`),
     html.h3("Sites heard by region", regions.length > maxListedRegionCount && ", lowest first"),
     html.ul({ class: "legend" }, Object.entries(stateLabels).map(([state, label]) => html.li({ class: state }, `${answer[state].length} ${label}`))),
     renderTruncated(regions, maxListedRegionCount, "region", (part) => html.ul({ class: "regions" }, part.map(renderRegion))));
