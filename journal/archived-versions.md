@@ -49,5 +49,8 @@ At 200,000 patients, with one run on four idle cores, the first import took 58 C
 Recomputing the sent packets from the ledger's profiles would save the first line. It was not built: after a gap in the audit log the enumeration is still needed,
 so the guard would have two ways to load its history, for a tenth of the time. It would not shorten a first import, which decides how long a new cluster takes.
 
+An import that forgets unsent packets is valid only if the site sends no new one during the build. A site of 200,000 patients sends about 1.5 a minute, so by day
+many imports will run the guard twice. We did not measure how many. Adding those few packets to the history and deciding again on their neighbours was not built.
+
 Two smaller changes gave equal decisions, and were dropped. A hash table of the previous exclusions saved 0.4 s, and prefetching the keys of the overflow index 0.1 s.
 No function has over 8% of an import. Its time and the memory of a loaded version follow the number of profiles, which regimens, `after` and `ecog` multiplied by about four.

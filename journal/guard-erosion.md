@@ -33,7 +33,7 @@ The earlier figures of 93% and 77% counted one endpoint at class level, before r
 
 | option | gain | verdict |
 |---|---|---|
-| **Forget the packets that the ledger proves unsent** | The history holds the sent packets instead of all. A crash a year, which keeps one version's unsent packets, shows the gain in retention | Kept. It was already built |
+| **Forget the packets that the ledger proves unsent** | The history holds the sent packets instead of all. With a crash a year, each of which keeps one version's unsent packets, a site of 20,000 retains 0.3 points less after a year. Once it is asked mainly for rare profiles, it retains up to 6 points less | Kept. It was already built |
 | Profiles without stage or line first (commit 2170694a) | +2.5 points in month 0, +2.0 after a year | Reverted. It fits the generator, in which 42% of questions give neither. Over all profiles it loses 0.6 points, and a question with stage and line can lose its whole packet |
 | Five other orders: by size alone, without the tiers, codons and exons last, and two coarser ones | −0.3 to +1.9 points | Not kept |
 | When 2 patients behind, omit one old patient and add both | +1.8 points for the single profile, with 46% more paid packets | Not built. The next packet then loses a patient too, and budget is scarcer |
