@@ -64,16 +64,27 @@ Sites of about 3,500 to 8,000 patients therefore pay for what is asked during an
 
 120 sites with 5 million patients and 15 regions on 16 cores, under the benchmark's conditions at 200 queries/s for 20 s. Three seeds, alternating with a build that states no demand. The other cores were busy.
 
-| | no demand | before the rule for outages |
-|---|---|---|
-| points spent, thousands | 208, 206, 202 | 160, 158, 152 |
-| ledger fsyncs, thousands | 101, 104, 99 | 96, 97, 93 |
-| second round trips in 4,000 queries | 0 | 15, 29, 18 |
-| p50, ms | 155, 155, 155 | 155, 155, 156 |
-| p99, ms | 192, 185, 184 | 236, 201, 185 |
-| CPU per query, ms | 16.4, 15.5, 15.1 | 15.9, 15.1, 16.2 |
+| | no demand | before the rule for outages | no demand, second series | with that rule |
+|---|---|---|---|---|
+| points spent, thousands | 208, 206, 202 | 160, 158, 152 | 208, 206, 202 | 160, 167, 153 |
+| ledger fsyncs, thousands | 101, 104, 99 | 96, 97, 93 | 102, 99, 97 | 95, 98, 91 |
+| second round trips in 4,000 queries | 0 | 15, 29, 18 | 0 | 13, 17, 21 |
+| p50, ms | 155, 155, 155 | 155, 155, 156 | 155, 163, 162 | 156, 156, 163 |
+| p99, ms | 192, 185, 184 | 236, 201, 185 | 186, 269, 194 | 210, 191, 201 |
+| CPU per query, ms | 16.4, 15.5, 15.1 | 15.9, 15.1, 16.2 | 15.7, 15.7, 16.2 | 16.6, 15.4, 16.6 |
 
-Withholding saves a quarter of the points but only 6% of the fsyncs, because a free packet's first release is journaled too. It saves no measurable CPU.
+Withholding saves over a fifth of the points but only about 5% of the fsyncs, because a free packet's first release is journaled too. It saves no measurable CPU.
+The 0.43% of second round trips agree with the study's 0.45% for a third of the sites, and they probably raise p99 at this size. No real cluster of 400 sites was run for this entry.
+
+Two stricter estimates were tried and not kept:
+
+| estimate | second round trips at 133 sites; at 400 | still paid at 400 sites, % |
+|---|---|---|
+| as built | 0.45%; 0.07% | 17, 26, 95 |
+| stages I and II count as two filters | 0.32%; 0.05% | 17, 27, 95 |
+| each filter divides by 8 | 0.22%; 0.05% | 31, 44, 96 |
+
+The first rests on the generator's mix of stages. It is the one to try on real records, if networks of about 100 sites matter.
 
 ## The flag
 
