@@ -89,6 +89,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Standby stream to the backup region](standby-stream.md) | current |
 | [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |
 | [An entry tier](entry-tier.md) | current |
+| [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |
 | [A backlog that fed itself](saturation.md) | current |
