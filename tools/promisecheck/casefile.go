@@ -140,5 +140,5 @@ func (f *caseFile) countMatches(criteria, therapies []string, isWithdrawn map[st
 	}
 	excluded, mostlyAltered := countExclusions(matching, criteria, therapies)
 	sectionsHash := hashSections(countPartners(maps.Values(counted), therapies), excluded, mostlyAltered)
-	return expectedPacket{patientCount: len(patients), countsHash: hashCounts(responders, nonResponders), sectionsHash: sectionsHash}
+	return expectedPacket{patientIDs: slices.Sorted(maps.Keys(patients)), patientCount: len(patients), countsHash: hashCounts(responders, nonResponders), sectionsHash: sectionsHash}
 }

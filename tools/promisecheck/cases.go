@@ -40,6 +40,8 @@ type caseStatistics struct {
 	AnswerCount, PacketCount, ExactPacketCount, PacketsAfterWithdrawalCount, PacketsOverAllowanceCount int
 	// AnswersNeedingAllowanceCount counts the answers whose coverage would be too high if the guard omitted nobody.
 	AnswersNeedingAllowanceCount int
+	// PatientSetCount counts the distinct sets of patients whose distances were compared.
+	WithheldPacketCount, PatientSetCount int
 }
 
 // A caseQuery is an answer with its packets, and the matching patients at the sites that it did not hear.
@@ -58,6 +60,7 @@ type caseComparison struct {
 }
 
 type expectedPacket struct {
+	patientIDs               []string // sorted
 	patientCount             int
 	countsHash, sectionsHash uint32
 	state                    *evidenceState
@@ -155,8 +158,14 @@ func listExpectedPackets(queries []*caseQuery, states []*evidenceState) [][]expe
 func (c *caseComparison) compareSite(siteIndex int, site string, states []*evidenceState) {
 	comparePatientCounts := func(a, b expectedPacket) int { return a.patientCount - b.patientCount }
 	candidatesByQuery := listExpectedPackets(c.queries, states)
+	sets := listPatientSets(siteIndex, c.queries, candidatesByQuery)
+	nearPairs := findNearPairs(sets)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.statistics.PatientSetCount += len(sets)
+	for _, pair := range nearPairs {
+		c.found.add("cases/guard", "%s: the packets for %s and %s differ by fewer than %d patients", site, pair[0].queryID, pair[1].queryID, guardDistance)
+	}
 	for index, query := range c.queries {
 		candidates := candidatesByQuery[index]
 		if len(candidates) == 0 {
@@ -167,15 +176,33 @@ func (c *caseComparison) compareSite(siteIndex int, site string, states []*evide
 			largest := slices.MaxFunc(candidates, comparePatientCounts)
 			// After an import, a replay can have the same patients with their earlier courses.
 			c.comparePacket(query, siteIndex, site, largest, len(candidates) == 1 && largest.state.file == states[0].file)
+		case stateAbstained:
+			c.compareAbstention(query, siteIndex, site, slices.MinFunc(candidates, comparePatientCounts).patientCount, len(states) == 1)
 		case stateRefused, stateMissingHolder, stateMissingNoCases:
-			count := slices.MinFunc(candidates, comparePatientCounts).patientCount
-			if count >= patientFloor {
-				query.unheardCount += count
-			}
-			if count-guardAllowance >= patientFloor {
-				query.minUnheardCount += count - guardAllowance
-			}
+			query.addUnheardSite(slices.MinFunc(candidates, comparePatientCounts).patientCount)
 		}
+	}
+}
+
+func (q *caseQuery) addUnheardSite(patientCount int) {
+	if patientCount >= patientFloor {
+		q.unheardCount += patientCount
+	}
+	if patientCount-guardAllowance >= patientFloor {
+		q.minUnheardCount += patientCount - guardAllowance
+	}
+}
+
+// compareAbstention counts a withheld packet as unheard. An abstention without one has the bound patientFloor-1.
+func (c *caseComparison) compareAbstention(query *caseQuery, siteIndex int, site string, patientCount int, hasOneVersion bool) {
+	bound, isWithheld := query.packets[0].WithheldBounds[siteIndex]
+	if isWithheld {
+		c.statistics.WithheldPacketCount++
+		query.addUnheardSite(patientCount)
+	}
+	// Over several versions, the guard can omit more than guardAllowance.
+	if hasOneVersion && patientCount-guardAllowance > max(bound, patientFloor-1) {
+		c.found.add("cases/holder", "%s: %s abstained with the bound %d, but has %d patients for %s", query.answer.QueryID, site, bound, patientCount, query.answer.Profile)
 	}
 }
 

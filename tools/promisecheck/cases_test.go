@@ -50,16 +50,14 @@ P3,LUAD,IV,1,taxane,PR,,paclitaxel
 }
 
 func TestCaseFileChecks(t *testing.T) {
-	directory := t.TempDir()
-	for site, patientCount := range map[string]int{"s0": 3, "s1": 3, "s2": 4, "s3": 2, "s4": 2} {
-		writeCaseFile(t, directory, site, patientCount)
-	}
 	largerFile := writeCaseFile(t, t.TempDir(), "s4", patientFloor+guardAllowance)
 	// The query lasts from 100 to 200.
 	for name, test := range map[string]struct {
 		change            evidenceChange
 		nonResponderCount int
 		excluded          []int
+		largerSite        string // has the patients of largerFile from the start
+		withheldBound     int    // of site s3
 		expected          []string
 	}{
 		"valid":                       {},
@@ -68,9 +66,18 @@ func TestCaseFileChecks(t *testing.T) {
 		"withdrawal before the query": {change: evidenceChange{Site: "s0", End: 99, Withdrawn: []string{"P2"}}, expected: []string{"cases/patients"}},
 		"withdrawal during the query": {change: evidenceChange{Site: "s0", End: 100, Withdrawn: []string{"P2"}}},
 		"import before the query":     {change: evidenceChange{Site: "s4", End: 99, CaseFile: largerFile}, expected: []string{"cases/coverage"}},
+		"abstaining holder":           {largerSite: "s3", expected: []string{"cases/holder"}},
+		"uncounted withheld packet":   {largerSite: "s3", withheldBound: 8, expected: []string{"cases/coverage"}},
 		"import during the query":     {change: evidenceChange{Site: "s4", End: 100, CaseFile: largerFile}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			for site, patientCount := range map[string]int{"s0": 3, "s1": 3, "s2": 4, "s3": 2, "s4": 2} {
+				if site == test.largerSite {
+					patientCount = patientFloor + guardAllowance
+				}
+				writeCaseFile(t, directory, site, patientCount)
+			}
 			in, found := buildValidInput(), violations{}
 			answer, packets := in.answers[0], in.packets[0]
 			answer.Criteria.CancerType, in.changes = "LUAD", []evidenceChange{test.change}
@@ -78,6 +85,9 @@ func TestCaseFileChecks(t *testing.T) {
 			packets.Therapies, packets.SitePatientCounts = []string{"platinum", "egfr_inhibitor"}, []int32{3, 3, 3, 0, 0}
 			packets.SiteCountsHashes = slices.Repeat([]uint32{hashCounts([]int{3 - test.nonResponderCount, 0}, []int{test.nonResponderCount, 0})}, 5)
 			packets.SiteSectionsHashes = slices.Repeat([]uint32{hashSections(nil, test.excluded, nil)}, 5)
+			if test.withheldBound > 0 {
+				packets.WithheldBounds = map[int]int{3: test.withheldBound}
+			}
 			_, err := checkCaseFiles(found, in, directory)
 			if err != nil || !slices.Equal(slices.Collect(maps.Keys(found)), test.expected) {
 				t.Fatalf("violations = %v, err = %v, expected %q", found, err, test.expected)

@@ -101,6 +101,7 @@ func checkPromises(in *checkInput) violations {
 	found, histories := violations{}, groupByQuery(in)
 	for id, history := range histories {
 		checkRegister(found, id, history)
+		checkLateSave(found, id, history)
 		checkFairGather(found, id, history)
 		for _, packets := range history.packets {
 			checkPackets(found, history.answer, packets)
@@ -113,7 +114,7 @@ func checkPromises(in *checkInput) violations {
 	isRefreshed := findRefreshedSites(in)
 	checkAcrossAnswers(found, in, isRefreshed)
 	checkTrueCoverage(found, isRefreshed, histories)
-	checkEvidenceVersions(found, in.sites, in.faults, histories)
+	checkEvidenceVersions(found, in, histories)
 	checkBudgets(found, in)
 	checkRefusals(found, in, histories)
 	checkDownNodes(found, in, histories)

@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -37,12 +38,23 @@ func buildValidInput() *checkInput {
 	return in
 }
 
+// buildSavedAfter503 returns a query whose only submission got 503 before a read got 404, and whose final read got 200.
+func buildSavedAfter503() *checkInput {
+	in := buildValidInput()
+	in.requests[0].Status, in.requests[0].End = 503, 149
+	in.requests = slices.Delete(in.requests, 2, 3)
+	return in
+}
+
 // addLaterAnswer repeats the query under another id, and sets the evidence version of site s0 in both answers.
 func addLaterAnswer(in *checkInput, firstVersion, laterVersion int) {
 	later := *in.answers[0]
 	later.QueryID, later.BodyQueryID = "later", "later"
 	in.answers[0].RefreshedSites, later.RefreshedSites = map[int]int{0: firstVersion}, map[int]int{0: laterVersion}
 	in.answers = append(in.answers, &later)
+	for _, sample := range in.budgets[:3] { // Site s0 stays far from its limit.
+		sample.Limit = 100
+	}
 	in.requests = append(in.requests, &request{Operation: operationSubmit, QueryID: "later", Profile: "LUAD", Start: 2000, End: 2100, Status: 200, IsFinalRead: true})
 }
 
@@ -73,6 +85,36 @@ func TestWithheldBoundMustCoverALaterPacket(t *testing.T) {
 		addWithheldSites(in, 1000, 4)
 		if found := checkPromises(in); len(found) > 1 || (len(found["coverage/holder"]) > 0) != isViolation {
 			t.Errorf("with a later packet of %d patients, violations = %v", laterCount, found)
+		}
+	}
+}
+
+func TestIDMayBeSavedAfter404(t *testing.T) {
+	for name, change := range map[string]func(*checkInput){
+		"the submission got no response": func(in *checkInput) { in.requests[0].Status = 0 },
+		"the 503 came after the read":    func(in *checkInput) { in.requests[0].End = 160 },
+		"the id was submitted again": func(in *checkInput) {
+			in.requests = append(in.requests, &request{Operation: operationSubmit, QueryID: "q", Profile: "LUAD", Start: 260, End: 290, Status: 503})
+		},
+	} {
+		in := buildSavedAfter503()
+		change(in)
+		if found := checkPromises(in); len(found) > 0 {
+			t.Errorf("%s: violations = %v, expected none", name, found)
+		}
+	}
+}
+
+func TestProfileWithFewHoldersIsRare(t *testing.T) {
+	for _, test := range []struct {
+		holderCount, heardCount int
+		isRare                  bool
+	}{{39, 200, true}, {40, 200, false}, {24, 100, true}, {25, 100, false}} {
+		found, last := violations{}, test.heardCount-1
+		states := strings.Repeat("i", test.holderCount-1) + strings.Repeat("a", test.heardCount-test.holderCount+1)
+		checkWithheld(found, &answerSummary{States: states, WithheldSiteCount: 1}, &packetsSummary{PatientCount: 5000, WithheldBounds: map[int]int{last: 4}})
+		if (len(found["withheld/rare"]) > 0) != test.isRare {
+			t.Errorf("%+v: violations = %v", test, found)
 		}
 	}
 }
@@ -122,7 +164,16 @@ func TestNewerVersionAndJustifiedRefusalPass(t *testing.T) {
 	}
 }
 
-func TestVersionMayFallOnlyAcrossDefinitionSwitch(t *testing.T) {
+func TestVersionMayFallNearTheLimit(t *testing.T) {
+	in := buildValidInput()
+	addLaterAnswer(in, 3, 2)
+	in.budgets[2].Spent = 76
+	if found := checkPromises(in); len(found) > 0 {
+		t.Fatalf("violations = %v, expected none", found)
+	}
+}
+
+func TestVersionMayFallAcrossDefinitionSwitch(t *testing.T) {
 	for switchTime, expectedCount := range map[int64]int{50: 1, 1000: 0, 2050: 0, 3000: 1} {
 		in := buildValidInput()
 		addLaterAnswer(in, 3, 1)
@@ -156,6 +207,7 @@ func TestValidHistoryPasses(t *testing.T) {
 func TestEachCheckCanFail(t *testing.T) {
 	for check, corrupt := range map[string]func(*checkInput){
 		"saved/lost":       func(in *checkInput) { in.requests[1].Start = 201 },
+		"saved/late":       func(in *checkInput) { *in = *buildSavedAfter503() },
 		"saved/changed":    func(in *checkInput) { in.requests[4].Digest = "other" },
 		"saved/conflict":   func(in *checkInput) { in.requests[2].Profile = "LUAD" },
 		"saved/profile":    func(in *checkInput) { in.requests[2].Status, in.requests[2].Digest = 200, "body" },

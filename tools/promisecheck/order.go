@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"slices"
 )
 
@@ -20,10 +21,17 @@ func countDefinitionSwitches(faults []fault, history *queryHistory) (switchCount
 
 // checkEvidenceVersions compares each answer with the answers to its profile that were saved before its first submission.
 // It compares within one definition: a packet has the version that first held it, and a retired therapy can make an older packet exact again.
-func checkEvidenceVersions(found violations, sites []string, faults []fault, histories map[string]*queryHistory) {
+// It skips a site that came near its limit, which replays older packets.
+func checkEvidenceVersions(found violations, in *checkInput, histories map[string]*queryHistory) {
+	sites, isNearLimit := in.sites, map[string]bool{}
+	for _, sample := range in.budgets {
+		if computeCommonLimit(sample.Limit)-sample.Spent < computeCost(patientFloor) {
+			isNearLimit[sample.Site] = true
+		}
+	}
 	byProfile := map[string][]*queryHistory{}
 	for _, history := range histories {
-		if switchCount, isCertain := countDefinitionSwitches(faults, history); history.answer != nil && isCertain {
+		if switchCount, isCertain := countDefinitionSwitches(in.faults, history); history.answer != nil && isCertain {
 			key := fmt.Sprint(switchCount, history.answer.Profile)
 			byProfile[key] = append(byProfile[key], history)
 		}
@@ -40,10 +48,28 @@ func checkEvidenceVersions(found violations, sites []string, faults []fault, his
 			}
 			answer := history.answer
 			for index, newest := range newestVersions {
-				if version := max(answer.RefreshedSites[index], 1); index < len(sites) && answer.States[index] == stateIncluded && version < newest {
+				isCompared := index < len(sites) && answer.States[index] == stateIncluded && !isNearLimit[sites[index]]
+				if version := max(answer.RefreshedSites[index], 1); isCompared && version < newest {
 					found.add("disclosure/version", "%s: %s has evidence version %d, after an answer with version %d", answer.QueryID, sites[index], version, newest)
 				}
 			}
+		}
+	}
+}
+
+// checkLateSave checks that a 404 is final for the submissions that had ended with 503 before the read started.
+// An id that was saved afterwards therefore needs another submission that started before the save.
+func checkLateSave(found violations, id string, history *queryHistory) {
+	for _, read := range history.requests {
+		if read.Status != http.StatusNotFound || history.answer == nil || read.Start > history.savedTime {
+			continue
+		}
+		maySave := func(r *request) bool {
+			hasFailed := r.Status == http.StatusServiceUnavailable && r.End < read.Start
+			return r.Operation == operationSubmit && r.Start <= history.savedTime && !hasFailed
+		}
+		if history.firstSubmitTime < read.Start && !slices.ContainsFunc(history.requests, maySave) {
+			found.add("saved/late", "%s: saved after the 404 from %s at %d, which followed a 503 for every submission", id, read.Coordinator, read.Start)
 		}
 	}
 }

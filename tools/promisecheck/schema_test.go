@@ -42,3 +42,12 @@ func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
 		t.Error("a duplicate has a positive bound without a site that counts, expected a schema error")
 	}
 }
+
+func TestOnlyARefusalForBudgetMayHaveAWithheldBound(t *testing.T) {
+	for reason, isValid := range map[string]bool{"budget_exhausted": true, "requester_limit": false} {
+		body := fmt.Appendf(nil, `{"sites": [{"site": "s1", "state": "refused", "reason": %q, "catalog_bound": 10}]}`, reason)
+		if _, schemaErr, _ := decodePackets(body, []string{"s1"}); (schemaErr == nil) != isValid {
+			t.Errorf("reason %s: schema error = %v", reason, schemaErr)
+		}
+	}
+}

@@ -4,6 +4,7 @@ package main
 const (
 	maxWithheldPercent = 5
 	rarePatientCount   = 1000
+	rareHolderCount    = 40
 	// A site may refuse a profile that is not known to be rare once it has spent reserveStartPercent of its limit.
 	reserveStartPercent = 85
 )
@@ -24,8 +25,11 @@ func checkWithheld(found violations, answer *answerSummary, packets *packetsSumm
 	if 100*boundSum > maxWithheldPercent*packets.PatientCount {
 		found.add("withheld/share", "%s: the withheld bounds total %d beside %d patients", id, boundSum, packets.PatientCount)
 	}
-	if boundSum > 0 && packets.PatientCount < rarePatientCount {
-		found.add("withheld/rare", "%s: a site withheld, although the packets have only %d patients", id, packets.PatientCount)
+	includedCount := countStates(answer.States, stateIncluded)
+	holderCount, heardCount := includedCount+len(packets.WithheldBounds), includedCount+countStates(answer.States, stateAbstained)
+	isRare := packets.PatientCount < rarePatientCount || holderCount < min(rareHolderCount, heardCount/4)
+	if boundSum > 0 && isRare {
+		found.add("withheld/rare", "%s: a site withheld, with %d patients in the packets and %d holders among %d heard sites", id, packets.PatientCount, holderCount, heardCount)
 	}
 }
 
@@ -35,5 +39,8 @@ func getSpendableLimit(history *queryHistory, limit int64) int64 {
 	if len(history.packets) > 0 && history.packets[0].PatientCount < rarePatientCount {
 		return limit
 	}
-	return limit * reserveStartPercent / 100
+	return computeCommonLimit(limit)
 }
+
+// computeCommonLimit returns the part of limit that a site spends on every packet that a request needs.
+func computeCommonLimit(limit int64) int64 { return limit * reserveStartPercent / 100 }
