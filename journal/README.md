@@ -15,6 +15,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Clinical rules as data](clinical-rules.md) | current |
 | [Unstated results and broadening](unstated-results.md) | current |
 | [Regimens as rows](regimens.md) | current |
+| [A board trial of regimens](regimen-board-trial.md) | current |
 | [Duplicate sites](duplicate-sites.md) | current |
 | [Checking method version 4 with a second implementation](verifier-version-4.md) | current |
 | [Pooling, and what to do about confounding](pooling.md) | superseded by [posterior](posterior.md) |
@@ -89,6 +90,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Standby stream to the backup region](standby-stream.md) | current |
 | [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |
 | [An entry tier](entry-tier.md) | current |
+| [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
+| [One failure detector](failure-detector.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |
