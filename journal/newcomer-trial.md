@@ -65,10 +65,10 @@ No suggested therapy was judged contraindicated. These answers were judged misle
 | question | answer | state |
 |---|---|---|
 | bladder cancer with FGFR3 S249C, after enfortumab vedotin and pembrolizumab, by regimen | Platinum regimens were suggested. Erdafitinib had no patients, so nothing mentioned it. The answer by class did warn. | fixed |
-| lung adenocarcinoma with an EGFR exon 19 deletion and MET amplification, after osimertinib, by class | `fluoropyrimidine` leads the broader answer's set on about 5 patients. | open |
-| the same, at both levels | The broader answer says to query again with MET matched, which is the query that had just escalated. | open |
-| colorectal cancer with BRAF V600E, after CAPOX, by regimen | It warns of resistance to cetuximab, although the only ranked row with cetuximab is the standard combination with encorafenib. FOLFIRI is suggested, on about 65 patients. | open |
-| melanoma with NRAS Q61R and ECOG 3 | Broadening keeps the ECOG and drops NRAS, and then escalates for the lack of a BRAF result. By class, `anti_pd1` is suggested. | open |
+| lung adenocarcinoma with an EGFR exon 19 deletion and MET amplification, after osimertinib, by class | `fluoropyrimidine` leads the broader answer's set on about 5 patients. | [changed](trial-answer-repairs.md) |
+| the same, at both levels | The broader answer says to query again with MET matched, which is the query that had just escalated. | [changed](trial-answer-repairs.md) |
+| colorectal cancer with BRAF V600E, after CAPOX, by regimen | It warns of resistance to cetuximab, although the only ranked row with cetuximab is the standard combination with encorafenib. FOLFIRI is suggested, on about 65 patients. | [changed](trial-answer-repairs.md) |
+| melanoma with NRAS Q61R and ECOG 3 | Broadening keeps the ECOG and drops NRAS, and then escalates for the lack of a BRAF result. By class, `anti_pd1` is suggested. | [changed](trial-answer-repairs.md) |
 
 The FGFR3 answer now has the warning `unlisted_standard`, which names erdafitinib. Marking that use `is_first_choice` would have made the query escalate instead, although platinum is a standard there too; it was not tried.
 The warning appears for 1 of these 25 questions and for none of the 30 in `docs/examples/board.csv`, and changed no ranking of the 25.
@@ -80,7 +80,7 @@ The warning appears for 1 of these 25 questions and for none of the 30 in `docs/
 | "Ask again once the sites are back", to a denied requester | No site was away, and a denial does not end with time. | fixed |
 | "12 abstaining sites kept back a small packet" | A clinician does not know what a packet is. The text now says that they had at most 10 matching patients each. | fixed |
 | "80 of 80 sites confirm their part", with 12 withholding | No statement covers a bound. The result now names the withheld packets. | fixed |
-| "a small random offset" | With 3 sites, 71 responses of 192 (37%) were shown as 50%, with an interval of 33 to 67%. The size is by design, but it is not small. The sentence is part of the answer's bytes. | open |
+| "a small random offset" | With 3 sites, 71 responses of 192 (37%) were shown as 50%, with an interval of 33 to 67%. The size is by design, but it is not small. The sentence is part of the answer's bytes. | [changed](trial-answer-repairs.md) |
 | the Network page at 1,200 pixels | It cut off the backup's age and the release. | fixed |
 
 ## Not tried

@@ -72,3 +72,15 @@ which the target for the flag forbids. Every point between them misses the priva
 The attack needs about a hundred nested profiles during one outage, and an answer without the site. A lower daily limit for profiles with little evidence would attack the first.
 Answering from an offline site's last packet would remove the second for repeated profiles, but a site could then no longer stop its use by going offline.
 The observer reads neither `missing_could_change_top` nor `decisive_site_missing`, which are exact too.
+
+## A later check of the interpolation
+
+A separate script compared both interpolations with a likelihood that is evaluated directly at each shifted level. It used 100 invented rows, each of 64 rates with the target and 7 without, rounded to 0.1.
+
+| offset's deviation; shift | mean log likelihood ratio | error of logarithms | error of probabilities |
+|---|---|---|---|
+| 0.06; 0.003 | −0.016 | −0.051 | +0.0002 |
+| 0.06; 0.01 | −0.083 | −0.024 | +0.0002 |
+| 0.12; 0.03 | −0.200 | −0.036 | +0.0007 |
+
+The error of logarithms always favors the shift 0, which is the truth only because the study centers its grid there. No real observer has that information, so the change was a correction.

@@ -8,16 +8,16 @@ ENDPOINT_NOTES = {
     "no_next_treatment_6m": "A rate is the share of patients alive and without a next treatment 6 months after the start.",
     "alive_12m": "A rate is the share of patients alive 12 months after the start.",
 }
-FIGURE_NOTES = (
+ADJUSTMENT_NOTE = (
     "Rates are adjusted for site, cancer type, stage and line where similar patients received different therapies. "
-    "Small counts are pulled toward the average.",
-    "To protect patients, rates are rounded and have a small random offset, which the intervals allow for.",
+    "Small counts are pulled toward the average."
 )
+OFFSET_NOTE = "To protect patients, rates are rounded and have a small random offset, which the intervals allow for."
 PRIVACY_NOTE = "Privacy rules omit some matching patients, also at the sites that were heard. So does a missing outcome."
 
 
-def list_notes(document: JsonObject, has_figures: bool) -> list[str]:
-    return [ENDPOINT_NOTES[document["profile"]["endpoint"]], *FIGURE_NOTES, PRIVACY_NOTE] if has_figures else [PRIVACY_NOTE]
+def list_notes(document: JsonObject, has_figures: bool, offset_note: str = OFFSET_NOTE) -> list[str]:
+    return [ENDPOINT_NOTES[document["profile"]["endpoint"]], ADJUSTMENT_NOTE, offset_note, PRIVACY_NOTE] if has_figures else [PRIVACY_NOTE]
 
 
 def list_final_caveats(document: JsonObject, could_change: bool, is_suggestion: bool) -> list[str]:

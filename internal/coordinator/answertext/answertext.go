@@ -22,9 +22,13 @@ const plotWidth = 26
 // Write writes answer as text. Control characters in its strings are replaced,
 // so that they cannot act on the terminal.
 func Write(writer io.Writer, answer *client.Answer) error {
+	return WriteView(writer, answer, NewView(answer))
+}
+
+// WriteView is Write with the given view of answer.
+func WriteView(writer io.Writer, answer *client.Answer, view *AnswerView) error {
 	text := &bytes.Buffer{}
 	fmt.Fprintf(text, "Query:    %s (%s)\nProfile:  %s\n", answer.QueryID, answer.CreatedAt.Format(time.RFC3339), answer.Profile)
-	view := NewView(answer)
 	writeNotMatched := func(label, statements string) {
 		if statements != "" {
 			fmt.Fprintf(text, "%-10s%s (not matched)\n", label, statements)

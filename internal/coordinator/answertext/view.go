@@ -116,6 +116,20 @@ func explainReason(answer *client.Answer, reason string) string {
 	return cmp.Or(reasonExplanations[reason], reason)
 }
 
+// ReplaceText applies replacer to the caveats, the warnings and the notes of the rows.
+func (v *AnswerView) ReplaceText(replacer *strings.Replacer) {
+	for _, texts := range [][]string{v.Caveats, v.Warnings} {
+		for index := range texts {
+			texts[index] = replacer.Replace(texts[index])
+		}
+	}
+	for _, rows := range [][]ViewRow{v.Ranked, v.Unranked} {
+		for index := range rows {
+			rows[index].Note = replacer.Replace(rows[index].Note)
+		}
+	}
+}
+
 // HasFigures reports whether the view has a row.
 func (v *AnswerView) HasFigures() bool { return len(v.Ranked)+len(v.Unranked) > 0 }
 

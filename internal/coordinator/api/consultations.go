@@ -141,8 +141,34 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 	if err != nil {
 		return nil, err
 	}
-	readPart := func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
-		if queryID == input.QueryID {
+	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
+	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) {
+		return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
+	})
+	if err != nil {
+		return nil, err
+	}
+	var links client.FollowUpLinks
+	var linkReader errgroup.Group
+	linkReader.Go(func() (err error) {
+		links, err = s.readFollowUpLinks(ctx, exact)
+		return err
+	})
+	result, err := consultation.Build(ctx, request, s.newPartReader(input.QueryID, exact))
+	if err := cmp.Or(err, linkReader.Wait()); err != nil {
+		return nil, err
+	}
+	if relaxed != "" {
+		result.Origin, result.Exact.Relaxed = origin, relaxed
+	}
+	result.FollowUpLinks = links
+	return &consultationOutput{result}, nil
+}
+
+// newPartReader returns a Fetch that only reads the saved parts of the consultation of exact, which has exactID.
+func (s *server) newPartReader(exactID string, exact *answer.Record) consultation.Fetch {
+	return func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
+		if queryID == exactID {
 			return decodeAnswer(exact.AnswerJSON())
 		}
 		if len(queryID) > maxQueryIDLength {
@@ -157,28 +183,6 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 		}
 		return decodeAnswer(record.AnswerJSON())
 	}
-	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
-	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) {
-		return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
-	})
-	if err != nil {
-		return nil, err
-	}
-	var links client.FollowUpLinks
-	var linkReader errgroup.Group
-	linkReader.Go(func() (err error) {
-		links, err = s.readFollowUpLinks(ctx, exact)
-		return err
-	})
-	result, err := consultation.Build(ctx, request, readPart)
-	if err := cmp.Or(err, linkReader.Wait()); err != nil {
-		return nil, err
-	}
-	if relaxed != "" {
-		result.Origin, result.Exact.Relaxed = origin, relaxed
-	}
-	result.FollowUpLinks = links
-	return &consultationOutput{result}, nil
 }
 
 // isAbsentOrForbidden reports whether readRecord has found that the caller has no answer under the id.

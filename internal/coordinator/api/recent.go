@@ -142,8 +142,12 @@ func (s *server) readRecentAnswer(ctx context.Context, queryID string, mustBeSub
 	if err != nil {
 		return client.RecentAnswer{}, err
 	}
-	view, therapies := answertext.NewView(saved), []string{}
-	for _, row := range saved.Ranking {
+	shown, err := consultation.FetchShownAnswer(ctx, saved, s.newPartReader(queryID, record))
+	if err != nil {
+		return client.RecentAnswer{}, err
+	}
+	view, therapies := answertext.NewView(shown), []string{}
+	for _, row := range shown.Ranking {
 		therapies = append(therapies, row.Therapy)
 	}
 	return client.RecentAnswer{

@@ -9,8 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/recent"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -84,4 +89,30 @@ func TestRecentAfterRacingSubmissions(t *testing.T) {
 			t.Errorf("the list is %s, expected first and crashed", body)
 		}
 	})
+}
+
+func TestRecentListsTheLevelThatTheConsultationShows(t *testing.T) {
+	for name, test := range map[string]struct {
+		classHospital, expected string
+	}{
+		"the consultation's answer by class": {"north", `"therapies":["platinum"`},
+		"another hospital's query":           {"south", `"therapies":[]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, config.Network{})
+			query := backend.Query{ID: "q:c", Principal: auth.Principal{Subject: "d", Hospital: test.classHospital}, Profile: client.Profile{CancerType: "LUAD"}}
+			f.backend.records["q:c"] = buildRecord(query)
+			query.ID, query.Principal.Hospital, query.Profile.TherapyLevel = "q", "north", client.LevelRegimen
+			inputs := &answer.Inputs{
+				QueryID: query.ID, Hospital: "north", Requester: query.Principal.Requester(), Profile: query.Profile,
+				Therapies: definition.DefaultDefinition().ListRows(query.Profile),
+				Sites:     []evidence.SiteResult{{Name: "s00", Region: "r", Reply: evidence.Reply{State: evidence.Abstained}}},
+			}
+			f.backend.records["q"] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+			for _, handler := range f.handlers {
+				handler.(*Handler).server.recent.AddQuery(query.Principal.Requester(), "q")
+			}
+			f.expect(http.StatusOK, f.gateway, getRecent, "", `"query_id":"q"`, test.expected)
+		})
+	}
 }

@@ -17,7 +17,9 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/version4"
 )
 
 const idSeparator = ":"
@@ -201,7 +203,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if !b.needsMorePatients() || lacksEndpoint(b.Exact.Answer) {
 		return
 	}
-	answer := b.Exact.Answer
+	answer, canClosestRank := b.Exact.Answer, hasEnoughPatients(b.Exact.Answer)
 	for index, step := range b.Interpretation.Relaxations {
 		if lacksDimension(answer, step.Profile) {
 			continue
@@ -212,11 +214,12 @@ func (b *builder) broadenProfile(ctx context.Context) {
 			return
 		}
 		answer = result.Answer
-		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer)
+		isUnrepresentative := isDominatedByOtherTarget(result, b.Interpretation.Relaxations[index+1:])
+		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer) && !isUnrepresentative
 		b.Steps = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline})
 		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
 		if isRankable || hasFirstFigures {
-			b.Broader = result
+			b.Broader, canClosestRank = result, isRankable
 		}
 		if isRankable && !isThinnedByTestResult(result, b.Interpretation.Relaxations[index+1:]) {
 			return
@@ -226,7 +229,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 			b.CanRetry = view.CanRetry
 			return
 		}
-		if hasEnoughPatients(b.GetClosest().Answer) { // the step has not improved on a thin answer
+		if canClosestRank { // the step has not improved on a thin answer
 			return
 		}
 	}
@@ -251,7 +254,33 @@ func (b *builder) fetchStep(ctx context.Context, step definition.Relaxation) (*R
 	}
 	result := chooseLevel(asked)
 	result.Relaxed, result.CancerTypeName = strings.Join(step.Changes, ", "), step.CancerTypeName
+	result.View.ReplaceText(newAdviceReplacer(b.Profile))
 	return result, nil
+}
+
+// newAdviceReplacer replaces a broader answer's advice to match a biomarker of exact, since that query has already been made.
+func newAdviceReplacer(exact client.Profile) *strings.Replacer {
+	var pairs []string
+	for _, biomarker := range exact.Biomarkers {
+		statement := "The exact profile matches " + biomarker.String() + ", and has too few patients."
+		pairs = append(pairs, eligibility.FormatMatchAdvice(biomarker.String()), statement)
+		if biomarker.IsAlteration() {
+			pairs = append(pairs, eligibility.FormatMatchAdvice(biomarker.Gene), statement)
+		}
+	}
+	return strings.NewReplacer(pairs...)
+}
+
+// isDominatedByOtherTarget reports whether most patients of result have a target that the profile does not state, and one of
+// laterSteps matches a finding of its context. The patients with that finding need not have the target. It reads no outcome.
+func isDominatedByOtherTarget(result *Result, laterSteps []definition.Relaxation) bool {
+	isCauseOfEscalation := func(warning client.Warning) bool {
+		return warning.Code == client.WarningFindingNeeded && strings.Contains(result.Answer.Headline, version4.DescribeUnstatedTarget(warning.Gene))
+	}
+	matchesContext := func(step definition.Relaxation) bool {
+		return slices.ContainsFunc(step.Profile.Biomarkers, func(b client.Biomarker) bool { return slices.Contains(result.profile.Context, b) })
+	}
+	return slices.ContainsFunc(result.Answer.Warnings, isCauseOfEscalation) && slices.ContainsFunc(laterSteps, matchesContext)
 }
 
 // amplePatientCount is the size of a row whose 95% interval is about 10 points to either side.

@@ -8,6 +8,9 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/version4"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -37,6 +40,12 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 		case client.WarningTherapyNeedsPatients:
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "platinum", Reason: "no_clear_benefit"}}
 			answer.Warnings = []client.Warning{{Code: outcome}}
+		case "unstated_target":
+			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: "no_clear_benefit"}}
+			answer.Headline, answer.Warnings = version4.DescribeUnstatedTarget("BRAF"), []client.Warning{{Code: client.WarningFindingNeeded, Gene: "BRAF"}}
+		case "rule_warnings":
+			answer.Ranking = []client.RankedTherapy{{Therapy: "taxane", PatientCount: amplePatientCount}}
+			answer.Warnings = eligibility.FindWarnings(tumor, definition.DefaultDefinition().ListAssessedRows(tumor), []string{"taxane"})
 		case "site_coverage":
 			answer.Reasons, answer.Missing = []string{outcome}, []client.UnheardSite{{Site: "s0"}}
 		default:
@@ -142,6 +151,42 @@ func TestPassengerOfALongerReportIsUnmatchedUnlessARowIsAmple(t *testing.T) {
 		result := buildForProfile(t, tumor, map[string]string{"q": test.outcome, "q:no_passenger": "taxane"}, false)
 		if actual := result.GetClosest().Answer.QueryID; actual != test.expectedID {
 			t.Errorf("%+v: the closest answer is %s", test, actual)
+		}
+	}
+}
+
+func TestBroadeningContinuesAfterAStepWithAnotherTargetsPatients(t *testing.T) {
+	const few, unstated = "too_few_sites", "unstated_target"
+	tumor := client.Profile{CancerType: "SKCM", Biomarkers: profile.SplitBiomarkers("NRAS:Q61R"), ECOG: profile.ECOGHigh}
+	// Each key holds the outcomes of only_ecog, any_ecog and parent_type.
+	for outcomes, expectedID := range map[[3]string]string{
+		{unstated, "ample"}:           "q:any_ecog",
+		{unstated, few, "ample"}:      "q:parent_type",
+		{unstated, few, few}:          "q:only_ecog",
+		{few, unstated, "ample"}:      "q:any_ecog",
+		{"no_clear_benefit", "ample"}: "q:only_ecog",
+	} {
+		result := buildForProfile(t, tumor, map[string]string{"q": few, "q:only_ecog": outcomes[0], "q:any_ecog": outcomes[1], "q:parent_type": outcomes[2]}, false)
+		if actual := result.GetClosest().Answer.QueryID; actual != expectedID {
+			t.Errorf("outcomes %q: the closest answer is %s, expected %s", outcomes, actual, expectedID)
+		}
+	}
+}
+
+func TestBroaderAnswerDoesNotAdviseTheExactQuery(t *testing.T) {
+	for _, level := range []string{"", client.LevelRegimen} {
+		tumor := client.Profile{
+			CancerType: "NSCLC", Biomarkers: profile.SplitBiomarkers("EGFR:exon19del MET:amp"), Context: profile.SplitBiomarkers("ERBB2:amp"),
+			PriorTherapies: []string{"osimertinib"}, TherapyLevel: level,
+		}
+		outcomes := map[string]string{"q": "too_few_sites", "q:c": "too_few_sites", "q:one_finding": "rule_warnings", "q:one_finding:c": "rule_warnings"}
+		result, text := buildForProfile(t, tumor, outcomes, false), &strings.Builder{}
+		require.NoError(t, result.WriteText(text))
+		for _, actual := range []string{text.String(), result.Summary.Cautions} {
+			keepsOtherAdvice := strings.Contains(actual, "Query again with ERBB2")
+			if strings.Contains(actual, "Query again with MET") || !strings.Contains(actual, "The exact profile matches MET:amp") || !keepsOtherAdvice {
+				t.Errorf("level %q: the text is %q, expected advice to match only ERBB2", level, actual)
+			}
 		}
 	}
 }

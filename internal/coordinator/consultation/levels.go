@@ -2,6 +2,7 @@ package consultation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -62,6 +63,20 @@ func (b *builder) startClassLevel(ctx context.Context, queryID string, tumor cli
 
 func newResult(shown part) *Result {
 	return &Result{Answer: shown.answer, View: answertext.NewView(shown.answer), profile: shown.profile}
+}
+
+// FetchShownAnswer returns the answer that a consultation shows for the profile of exact: exact itself, or the one at class level.
+func FetchShownAnswer(ctx context.Context, exact *client.Answer, fetch Fetch) (*client.Answer, error) {
+	tumor := exact.Profile
+	if !tumor.IsRegimenLevel() {
+		return exact, nil
+	}
+	tumor.TherapyLevel = ""
+	classes, err := fetch(ctx, exact.QueryID+classSuffix, tumor)
+	if errors.Is(err, ErrNotAsked) || err == nil && prefersRegimens(exact, classes) {
+		return exact, nil
+	}
+	return classes, err
 }
 
 // prefersRegimens reads no outcome, so the choice cannot select a chance result.

@@ -107,7 +107,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 
 // writeText ignores errors, because a bytes.Buffer does not fail.
 func (r *Result) writeText(text *bytes.Buffer) {
-	_ = answertext.Write(text, r.Answer)
+	_ = answertext.WriteView(text, r.Answer, r.View)
 	if r.Endpoints != nil {
 		_ = answertext.WriteComparison(text, r.Endpoints)
 	}

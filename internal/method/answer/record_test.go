@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"7a9e3ea3df7d9f2858dcb1471eb3e8c82a8b5b05087cfe0a32e573dcec148f17": func(index int) []byte {
+		"4d473842cbac32b724716535c60d9e554b5ceede564c6c7abc9ad4aca9f30ef9": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

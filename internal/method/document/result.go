@@ -25,7 +25,10 @@ const CombinationNote = "It was mostly given in combination."
 const (
 	adjustmentNote = "Rates are adjusted for site, cancer type, stage and line where similar patients received different therapies. " +
 		"Small counts are pulled toward the average."
-	offsetNote   = "To protect patients, rates are rounded and have a small random offset, which the intervals allow for."
+	offsetNote = "To protect patients, rates are rounded and have a small random offset, which the intervals allow for."
+	// largeOffsetNote replaces offsetNote from method version 4 on, whose offset is larger.
+	largeOffsetNote = "To protect patients, rates are rounded and have a random offset, which can exceed 10 points where patients or sites are few. " +
+		"The intervals allow for it."
 	omissionNote = "Privacy rules omit some matching patients, also at the sites that were heard. So does a missing outcome."
 )
 
@@ -93,6 +96,9 @@ func (r *Result) AppendMembers(buffer []byte, q *Query, headline string, formatN
 		}
 	}
 	notes := []string{endpointNotes[q.Profile.Endpoint], adjustmentNote, offsetNote, omissionNote}
+	if q.hasVersion4Layout() {
+		notes[slices.Index(notes, offsetNote)] = largeOffsetNote
+	}
 	if !r.HasFigures() {
 		notes = notes[len(notes)-1:]
 	}

@@ -284,7 +284,7 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 		case isForDiagnosis:
 			note = "It is not for " + predictor.Tumors + "."
 		case predictor.UnlessMatched:
-			note = fmt.Sprintf("It works less often with %s, and its results include patients without that finding. Query again with it as a matched biomarker.", finding)
+			note = fmt.Sprintf("It works less often with %s, and its results include patients without that finding. %s", finding, FormatMatchAdvice(finding.String()))
 		case len(predictor.Partners) > 0:
 			note = fmt.Sprintf("It is not for tumors with %s, except together with %s.", finding, joinAlternatives(predictor.Partners))
 		default:

@@ -152,3 +152,49 @@ func BenchmarkAssessRegimens(b *testing.B) {
 		eligibility.FindWarnings(p, rows, []string{"osimertinib"})
 	}
 }
+
+// joinWarnings returns the messages with code, for a ranking of rankedNames.
+func joinWarnings(p profile.Profile, code string, rankedNames ...string) string {
+	var messages []string
+	for _, warning := range eligibility.FindWarnings(p, definition.DefaultDefinition().ListAssessedRows(p), rankedNames) {
+		if warning.Code == code {
+			messages = append(messages, warning.Message)
+		}
+	}
+	return strings.Join(messages, " ")
+}
+
+func TestUnrankedStandardIsNamedAtBothLevelsAndAfterBroadening(t *testing.T) {
+	for _, test := range []struct{ cancerType, matched, context, level, ranked, expected string }{
+		{"BLCA", "FGFR3:mutation", "FGFR3:S249C", profile.LevelRegimen, "platinum", "erdafitinib"},
+		{"LUAD", "KRAS:G12C", "", "", "taxane", "kras_inhibitor"},
+		{"LUAD", "KRAS:G12C", "", "", "kras_inhibitor", ""},
+		{"LUAD", "KRAS:mutation", "KRAS:G12V", "", "taxane", ""},
+	} {
+		p := profile.Profile{
+			CancerType: test.cancerType, Line: 2, Biomarkers: profile.SplitBiomarkers(test.matched), Context: profile.SplitBiomarkers(test.context), TherapyLevel: test.level,
+		}
+		if actual := joinWarnings(p, eligibility.WarningUnlistedStandard, test.ranked); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
+			t.Errorf("%+v: the warnings are %q", test, actual)
+		}
+	}
+}
+
+func TestResistanceWarningNamesTheCombinationsThatOvercomeIt(t *testing.T) {
+	for _, test := range []struct{ cancerType, findings, level, expected string }{
+		{"COAD", "BRAF:V600E", profile.LevelRegimen, "encorafenib + EGFR antibody"},
+		{"COAD", "BRAF:V600E", "", "except together with braf_mek_inhibitor."},
+		{"COAD", "KRAS:G12C", profile.LevelRegimen, "sotorasib + EGFR antibody"},
+		{"LUAD", "EGFR:L858R MET:amp", profile.LevelRegimen, "except in osimertinib + MET inhibitor."},
+		{"COAD", "KRAS:G12V", profile.LevelRegimen, "cetuximab or panitumumab."},
+		{"COAD", "KRAS:G12V", "", "egfr_inhibitor drugs."},
+		{"COAD", "NRAS:Q61K", "", "egfr_inhibitor drugs."},
+		{"COAD", "ERBB2:amp", profile.LevelRegimen, "cetuximab or panitumumab."},
+	} {
+		p := profile.Profile{CancerType: test.cancerType, Biomarkers: profile.SplitBiomarkers(test.findings), TherapyLevel: test.level}
+		actual := joinWarnings(p, eligibility.WarningResistanceVariant)
+		if !strings.Contains(actual, test.expected) {
+			t.Errorf("%+v: the warnings are %q", test, actual)
+		}
+	}
+}

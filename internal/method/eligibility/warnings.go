@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -53,7 +54,7 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		for index := range components {
 			e := &components[index]
 			e.reportUnmatchedTargets(addWarning, isRanked)
-			e.reportResistance(addWarning)
+			e.reportResistance(addWarning, therapies)
 			e.reportPrerequisites(addWarning, isRanked)
 			untargeted = slices.DeleteFunc(untargeted, e.isRelatedTo)
 			if e.isSelected() {
@@ -91,13 +92,13 @@ func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings 
 	return warnings
 }
 
-// listUnrankedStandards returns a warning for each matched finding with an untried standard of care,
-// if a ranking by regimen has no row for that finding although the rules allow one.
+// listUnrankedStandards returns a warning for each finding with an untried standard of care, if the ranking has no row for it although the rules allow one.
+// A finding in the context counts too, because broadening matches a variant by its class.
 func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string) (warnings []profile.Warning) {
-	if !p.IsRegimenLevel() || len(rankedNames) == 0 {
+	if len(rankedNames) == 0 {
 		return nil
 	}
-	for _, finding := range p.Biomarkers {
+	for _, finding := range p.findings {
 		isSelected := func(therapy Therapy) bool {
 			return slices.ContainsFunc(therapy.evaluateComponents(p), func(e evaluation) bool { return e.isSelectedBy(finding) })
 		}
@@ -110,7 +111,7 @@ func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []strin
 		})
 		if index >= 0 {
 			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: fmt.Sprintf(
-				"%s has a standard therapy, but the ranking includes no regimen for it, such as %s.", finding, therapies[index].Name)})
+				"%s has a standard therapy, such as %s, and the ranking includes none.", finding, therapies[index].Name)})
 		}
 	}
 	return warnings
@@ -143,6 +144,11 @@ func (e *evaluation) isRelatedTo(b profile.Biomarker) bool {
 	return b.IsAlteration() && overlapsAnyGene(b, e.targetGenes) || e.isSelectedBy(b)
 }
 
+// FormatMatchAdvice returns the sentence of a warning or a note that advises matching finding, which is a gene or a biomarker of the context.
+func FormatMatchAdvice(finding string) string {
+	return "Query again with " + finding + " as a matched biomarker."
+}
+
 type warningSink func(code, gene, format string, arguments ...any)
 
 func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked bool) {
@@ -152,7 +158,7 @@ func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked boo
 		isForOtherVariant := e.isSlot && !e.isSelected() // such as sotorasib beside KRAS:G12D
 		if !isForOtherVariant && slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
 			addWarning(WarningTargetInContext, gene,
-				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", name, gene, gene)
+				"%s targets %s, which is only in the context, so this answer does not reflect it. %s", name, gene, FormatMatchAdvice(gene))
 		}
 	}
 	isTargetAlteration := e.target.IsAlteration() && overlapsAnyGene(e.target, e.therapy.TargetGenes)
@@ -163,7 +169,7 @@ func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked boo
 	switch assessment := e.assessComponent(); {
 	case hasOtherTarget && assessment.Standing != StandingFailed:
 		addWarning(WarningTargetInContext, e.target.Gene,
-			"%s is given for %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", name, e.target, e.target)
+			"%s is given for %s, which is only in the context, so this answer does not reflect it. %s", name, e.target, FormatMatchAdvice(e.target.String()))
 	case assessment.IsTargetPresumed && !isRanked:
 		gene := assessment.UnstatedFinding
 		addWarning(WarningTargetUnconfirmed, gene, "%s targets %s, which is usually altered in this cancer type. "+
@@ -172,7 +178,7 @@ func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked boo
 }
 
 // reportResistance also reports the codon of a listed substitution, such as EGFR:C797. It is silent on a component that nothing indicates.
-func (e *evaluation) reportResistance(addWarning warningSink) {
+func (e *evaluation) reportResistance(addWarning warningSink, therapies []Therapy) {
 	if !e.isStandard() && !slices.ContainsFunc(e.patient.findings, e.isRelatedTo) {
 		return
 	}
@@ -181,14 +187,38 @@ func (e *evaluation) reportResistance(addWarning warningSink) {
 			isListed := r.namesFinding(finding) || r.canNameFinding(finding, nil) && profile.IsCodon(finding)
 			return isListed && r.appliesTo(e.patient) && r.holdsInTherapy(e.therapy)
 		}
-		if slices.ContainsFunc(e.resistances, causesResistance) {
+		if resistance, isFound := findFirst(e.resistances, causesResistance); isFound {
 			drugs := "some or all " + e.therapy.Name + " drugs"
 			if e.isSlot {
 				drugs = e.getName()
 			}
-			addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to %s.", finding, drugs)
+			addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to %s%s.",
+				finding, drugs, e.describeExemption(resistance, finding, therapies))
 		}
 	}
+}
+
+// describeExemption returns "", or a clause that names those of therapies in which a partner of resistance targets finding, and so overcomes it.
+func (e *evaluation) describeExemption(resistance boundRule, finding profile.Biomarker, therapies []Therapy) string {
+	overcomesResistance := func(partner evaluation) bool {
+		return slices.ContainsFunc(partner.members, func(d drug.Drug) bool { return namesDrug(resistance.Partners, d) }) && partner.isSelectedBy(finding)
+	}
+	isMember := func(d drug.Drug) bool { return slices.Contains(e.members, d) }
+	var names []string
+	for index := range therapies {
+		therapy := &therapies[index]
+		canCombine := therapy.hasPartner(resistance) && (!e.isSlot || slices.ContainsFunc(therapy.listDrugs(), isMember))
+		if canCombine && slices.ContainsFunc(therapy.evaluateComponents(e.patient), overcomesResistance) {
+			names = append(names, therapy.Name)
+		}
+	}
+	switch {
+	case len(names) == 0:
+		return ""
+	case e.isSlot:
+		return ", except in " + joinAlternatives(names)
+	}
+	return ", except together with " + joinAlternatives(names)
 }
 
 func (e *evaluation) reportPrerequisites(addWarning warningSink, isRanked bool) {

@@ -18,6 +18,7 @@ const (
 	// With fewer, it would join for its wide interval rather than for its results.
 	minAdditionCourses = 20
 	// Below minMemberCourses, a therapy that is behind a member with minAdditionCourses is left out of a set that reaches SingleProbability without it.
+	// Such a therapy is also not listed before that member, whatever their rates are.
 	minMemberCourses = 10
 	// minRunnerUpGain is the probability that a tentative suggestion's runner-up must add. Below it, the set would be an arbitrary few of many unlikely therapies.
 	minRunnerUpGain = 0.04

@@ -222,3 +222,23 @@ func TestSetOmitsAPoorRowOfFewCourses(t *testing.T) {
 		})
 	}
 }
+
+func TestRowOfFewCoursesIsNotFirstAmongAlternatives(t *testing.T) {
+	for name, test := range map[string]struct {
+		followers document.TherapySet
+		expected  []int
+	}{
+		"an ordinary alternative": {0, []int{0, 2}},
+		"a follower":              {1, []int{2, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			packets := repeatPacket(18, newPacket(arm{3, 7}, arm{1, 9}, arm{}))
+			packets = append(packets, newPacket(arm{3, 7}, arm{1, 9}, arm{2, 1}), newPacket(arm{3, 7}, arm{1, 9}, arm{1, 1}))
+			fit, constraints := fitPackets(packets), unconstrained
+			constraints.Followers = test.followers
+			if actual := fit.ChooseLeadingSet(constraints).Therapies; !slices.Equal(actual, test.expected) || fit.Estimates[2].Rate <= fit.Estimates[0].Rate {
+				t.Errorf("Therapies = %v, expected %v, of which therapy 2 has the higher rate: %+v", actual, test.expected, fit.Estimates)
+			}
+		})
+	}
+}

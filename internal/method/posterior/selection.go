@@ -38,7 +38,7 @@ func (c *Constraints) getRegimen(therapy int) document.TherapySet {
 
 // Selection is the leading set of a posterior.
 type Selection struct {
-	// Therapies holds the suggested therapies, most probable first. It is empty in an escalation.
+	// Therapies holds the suggested therapies, in the order of orderMembers. It is empty in an escalation.
 	Therapies []int
 	// Probability is that of Therapies holding a therapy within Margin of the best.
 	Probability float64
@@ -90,13 +90,26 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 					set, probability = &reducedSet, reducedProbability
 				}
 			}
-			return Selection{Therapies: set.therapies, Probability: probability}
+			return Selection{Therapies: s.orderMembers(set, constraints.Followers), Probability: probability}
 		}
 		if probability >= TentativeProbability && len(set.therapies) == 1 {
 			selection = Selection{Therapies: set.therapies, Probability: probability, IsTentative: true}
 		}
 	}
 	return selection
+}
+
+// orderMembers returns the therapies of set, most probable first. If the first has under minMemberCourses courses, its probability
+// comes from its wide interval, so the first alternative to it with minAdditionCourses, other than one of followers, precedes it.
+func (s *selector) orderMembers(set *growingSet, followers document.TherapySet) []int {
+	first := set.therapies[0]
+	index := slices.IndexFunc(set.therapies, func(therapy int) bool {
+		return s.Estimates[therapy].CourseCount >= minAdditionCourses && !(followers | s.regimens[first]).Contains(therapy)
+	})
+	if s.Estimates[first].CourseCount >= minMemberCourses || index < 0 {
+		return set.therapies
+	}
+	return slices.Concat(set.therapies[index:index+1], set.therapies[:index], set.therapies[index+1:])
 }
 
 // isMinorRow reports whether therapy would join members for its wide interval: it has very few courses, and a well-supported member has a higher rate.

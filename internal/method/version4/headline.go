@@ -87,8 +87,9 @@ func (d *Decision) isOneRegimen(members []string, q *document.Query) bool {
 
 // explainUncertainty returns the main limit of a suggestion.
 func (d *Decision) explainUncertainty() string {
-	first := &d.Ranking[0]
-	switch rivals := d.Ranking[len(d.ListLeadingSet()):]; {
+	members := d.Ranking[:len(d.ListLeadingSet())]
+	first, scarcest := &members[0], slices.MinFunc(members, func(a, b document.Row) int { return cmp.Compare(a.PatientCount, b.PatientCount) })
+	switch rivals := d.Ranking[len(members):]; {
 	case d.equalPacketCount > 0:
 		return "some patients may count several times"
 	case len(d.ReversalPossible) > 0:
@@ -97,6 +98,8 @@ func (d *Decision) explainUncertainty() string {
 		return first.Therapy + " was given in only some of the stages, lines or cancer types of these patients, and may act differently in the others"
 	case d.lacksOwnTypeRates():
 		return "too few of these patients have the cancer type " + d.guidance.PatientBlock + ", so the rates are those of all matching types"
+	case scarcest.PatientCount < minLoneCourseCount:
+		return fmt.Sprintf("only about %d patients received %s", scarcest.PatientCount, scarcest.Therapy)
 	case first.PatientCount < ampleCourseCount:
 		return fmt.Sprintf("only about %d patients received %s", first.PatientCount, first.Therapy)
 	case first.SiteCount < ampleSiteCount:

@@ -25,8 +25,7 @@ func (r *rules) findCountVeto() *veto {
 	}
 	for therapy, assessment := range r.Assessments {
 		if finding := assessment.UnstatedFinding; finding != "" && r.isTargetMostlyAltered(therapy) {
-			cause := "most matching patients have an alteration of " + finding + ", which the profile does not state"
-			return &veto{cause: cause, explanation: describeExclusion(finding, r.Therapies[therapy])}
+			return &veto{cause: DescribeUnstatedTarget(finding), explanation: describeExclusion(finding, r.Therapies[therapy])}
 		}
 	}
 	for therapy := range r.getRanked().All() {
@@ -35,6 +34,11 @@ func (r *rules) findCountVeto() *veto {
 		}
 	}
 	return nil
+}
+
+// DescribeUnstatedTarget returns the clause of a headline that suggests nothing, because most matching patients have finding.
+func DescribeUnstatedTarget(finding string) string {
+	return "most matching patients have an alteration of " + finding + ", which the profile does not state"
 }
 
 // findUnrankedRequired returns the first therapy that is required for a finding without any ranked therapy, or -1.

@@ -12,6 +12,11 @@ from .figures import Row, build_rows
 from .result import Result
 from .texts import build_headline, describe_combination, describe_foreign_row, generate_warnings, join_texts, list_members
 
+OFFSET_NOTE = (
+    "To protect patients, rates are rounded and have a random offset, which can exceed 10 points where patients or sites are few. "
+    "The intervals allow for it."
+)
+
 
 def get_unranked_reason(decision: Decision, t: Therapy) -> str:
     if t.index in decision.rankable:
@@ -59,7 +64,7 @@ def build_answer(document: JsonObject) -> JsonObject:
         "reasons": result.reasons,
         "ranking": build_table(result.decision, ranking),
         "unranked": build_table(result.decision, unranked),
-        "notes": list_notes(document, result.decision is not None),
+        "notes": list_notes(document, result.decision is not None, OFFSET_NOTE),
         "withheld": [row.therapy.name for row in unranked if ranking and row.response_rate > ranking[0].response_rate],
         "separation": result.classify_separation(len(ranking)),
         "reordered_within_sites": False,

@@ -92,6 +92,13 @@ class Selector:
         fit = self.fit
         return fit.courses[t] < 10 and any(fit.courses[a] >= 20 and fit.rate[a] > fit.rate[t] for a in reduced)
 
+    def order_members(self, members: list[int], followers: set[int]) -> tuple[int, ...]:
+        excluded = followers | self.regimens[members[0]]
+        alternatives = [t for t in members if self.fit.courses[t] >= 20 and t not in excluded]
+        if self.fit.courses[members[0]] >= 10 or not alternatives:
+            return tuple(members)
+        return (alternatives[0], *(t for t in members if t != alternatives[0]))
+
     def select_leading_set(self, followers: set[int]) -> Selection:
         if not self.is_significant():
             return Selection()
@@ -116,8 +123,8 @@ class Selector:
             if probability >= (0.95 if step else 0.9):
                 reduced_probability = self.compute_list_probability(reduced, reduced_step_count, draws)
                 if len(reduced) < len(members) and reduced_probability >= 0.9:
-                    return Selection(tuple(reduced), reduced_probability)
-                return Selection(tuple(members), probability)
+                    return Selection(self.order_members(reduced, followers), reduced_probability)
+                return Selection(self.order_members(members, followers), probability)
             if len(members) == 1 and probability >= 0.8:
                 fallback = Selection(tuple(members), probability, is_tentative=True)
         return fallback

@@ -97,6 +97,9 @@ def describe_limit(result: Result, ranking: list[Row]) -> str:
         return f"{name} was given in only some of the stages, lines or cancer types of these patients, and may act differently in the others"
     if result.lacks_own_rates:
         return f"too few of these patients have the cancer type {result.document['patient_block']}, so the rates are those of all matching types"
+    scarcest = min((row for row in ranking if row.tier != 2), key=lambda row: int(row.count_members["patient_count"]))
+    if scarcest.count_members["patient_count"] < 20:
+        return f"only about {scarcest.count_members['patient_count']} patients received {scarcest.therapy.name}"
     if counts["patient_count"] < 100:
         return f"only about {counts['patient_count']} patients received {name}"
     if counts["site_count"] < 10:
