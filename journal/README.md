@@ -29,6 +29,7 @@ A decision is *current* if the code still follows it, although a later entry may
 |---|---|
 | [The differencing guard](differencing-guard.md) | current |
 | [What the guard loses over five years](guard-erosion.md) | current |
+| [What runs during an import's hold](import-hold.md) | current |
 | [The size of a site's evidence directory](archived-versions.md) | current |
 | [The speed of the guard and of the catalog](guard-speed.md) | current |
 | [The sections of a packet, under the guard and the budget](packet-sections.md) | current |

@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
@@ -71,8 +72,7 @@ func (s *site) upgradeSketch(description *wire.CatalogDescription, version *disc
 
 func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, key []byte, retained []wire.CatalogDescription, incarnation uint64) (*wire.CatalogDescription, error) {
 	definition := s.definitions.Load().Find(wire.NewDefinitionID(version.DefinitionDigest()))
-	defer debug.FreeOSMemory()
-	bounds, sketch, err := s.versions.WithDefinition(definition).BuildCatalog(version, key)
+	bounds, sketch, err := s.getCatalog(definition, version, key)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +88,15 @@ func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, k
 		}
 	}
 	return description, nil
+}
+
+// getCatalog returns the preloaded catalog of version under key, or builds it.
+func (s *site) getCatalog(definition *definitions.Loaded, version *disclosure.Version, key []byte) (*evidence.Bounds, duplicates.Sketch, error) {
+	if preloaded := s.preloaded.Load(); preloaded != nil && preloaded.version == version && bytes.Equal(preloaded.catalogKey, key) {
+		return preloaded.bounds, preloaded.sketch, nil
+	}
+	defer debug.FreeOSMemory()
+	return s.versions.WithDefinition(definition).BuildCatalog(version, key)
 }
 
 // uploadPart tries each stream, because a failure would discard the catalog's build.

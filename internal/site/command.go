@@ -39,6 +39,9 @@ func (s *site) handleCommand(ctx context.Context, command *control.Command) (con
 }
 
 func (s *site) executeCommand(ctx context.Context, command *control.Command) error {
+	if command.Preload != nil {
+		return s.preloadVersion(*command.Preload)
+	}
 	if command.IsReadOnly {
 		_ = s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)() // the status reports a failure
 		return nil

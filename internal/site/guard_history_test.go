@@ -29,6 +29,10 @@ func TestImportDropsOnlyReleasesThatAreProvenUnsent(t *testing.T) {
 			n.importCases(first)
 			n.importCases(second)
 		}, 0},
+		"sent after the pruned version was written": {func(n *testNetwork) {
+			n.startSite()
+			n.importWithRequestBeforeHold(second, earlierKey)
+		}, 0},
 		"sent from a disk that is lost": {func(n *testNetwork) {
 			snapshot, s := n.takeSnapshot(), n.startSite()
 			n.expectPatientCount(earlierKey, 3)

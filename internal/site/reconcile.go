@@ -273,6 +273,11 @@ func (s *site) loadHead() error {
 	if err != nil || head.GetName().Number == 0 || s.loaded != nil && s.loaded.Head.GetName() == head.GetName() {
 		return err
 	}
+	if preloaded := s.preloaded.Load(); preloaded != nil && preloaded.name == head.GetName() {
+		s.loaded = &versions.Loaded{Version: preloaded.version, Head: head}
+		s.loadedHead.Store(&head)
+		return nil
+	}
 	opened, err := s.versions.Open(head)
 	if err == nil {
 		s.loaded = opened

@@ -46,6 +46,7 @@ type site struct {
 	holdSignal       chan struct{}
 	// heldAt is the start of the hold of first releases, or nil.
 	heldAt       atomic.Pointer[time.Time]
+	preloaded    atomic.Pointer[preloadedVersion]
 	commitPacer  commitPacer
 	attestations attestationQueue
 	ownsProcess  bool

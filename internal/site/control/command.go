@@ -36,6 +36,9 @@ type Command struct {
 	HoldAtReleaseCount *int
 	// HoldFor accompanies it, and becomes Settings.HeldFor.
 	HoldFor VersionName
+	// Preload names an evidence file that an import has written but not committed. The site loads it and builds its
+	// catalog, and publishes nothing. Send it with IsReadOnly, because an earlier release ignores it.
+	Preload *VersionName
 	// Actor names the sender in the audit log. SendCommand sets it.
 	Actor string
 }

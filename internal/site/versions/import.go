@@ -5,6 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -227,14 +230,19 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if err := errors.Join(changesErr, refreshErr); err != nil || options.IsDryRun {
 		return report, err
 	}
-	name := control.VersionName{Number: version.Number()}
-	rand.Read(name.ID[:])
+	name := newImportName(version.Number())
+	var hold io.Closer
 	if sent != nil {
-		if hold, err := sent.HoldReleases(ctx, versions.cfg, name); err == nil {
+		if version, hold, err = versions.stageAndHold(ctx, version, name, sent); err != nil {
+			return nil, err
+		}
+		if hold != nil {
 			defer hold.Close()
 			head.Pruned = name
 		} else if version, err = runGuard(nil); err != nil {
 			return nil, err
+		} else { // The site may have preloaded the pruned version under the first name.
+			name = newImportName(name.Number)
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -248,11 +256,39 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()
-	if _, err := versions.commit(head, name, version, current.ComputeRules(versions.cfg)); err != nil {
+	commit := versions.commit
+	if hold != nil {
+		commit = versions.writeHead
+	}
+	if _, err := commit(head, name, version, current.ComputeRules(versions.cfg)); err != nil {
 		return nil, err
 	}
 	report.IsStored, report.lastChangeNumber = true, version.GetLastChangeNumber()
 	return report, nil
+}
+
+func newImportName(number uint64) control.VersionName {
+	name := control.VersionName{Number: number}
+	rand.Read(name.ID[:])
+	return name
+}
+
+// stageAndHold writes the file of pruned and lets the site preload it, so that the hold that follows covers only the head and
+// the registration. If the site refuses the hold, stageAndHold leaves no file and returns only nil values.
+func (v *Store) stageAndHold(ctx context.Context, pruned *disclosure.Version, name control.VersionName, sent *SentReleases) (stored *disclosure.Version, hold io.Closer, err error) {
+	if sent.isOutdated(v.cfg) {
+		return nil, nil, nil
+	}
+	if stored, err = v.writeVersion(pruned); err != nil {
+		return nil, nil, err
+	}
+	debug.FreeOSMemory()
+	// After an error, and at an earlier release, the site loads the version during the hold.
+	_, _ = control.SendCommand(ctx, v.cfg, control.Command{IsReadOnly: true, Preload: &name})
+	if hold, err = sent.HoldReleases(ctx, v.cfg, name); err != nil {
+		return nil, nil, os.Remove(v.getPath(name.Number))
+	}
+	return stored, hold, nil
 }
 
 // runUntilCancelled returns the result of build, which must write no file. When ctx is done it returns at once, and build runs to its end.

@@ -72,6 +72,17 @@ func ReadSentReleases(ctx context.Context, cfg *config.Site) (*SentReleases, err
 	return sent, err
 }
 
+// isOutdated reports whether the ledger already has a release outside r.IDs, so that HoldReleases would fail.
+func (r *SentReleases) isOutdated(cfg *config.Site) (hasNewRelease bool) {
+	// After a read error HoldReleases decides alone.
+	_, _ = ledger.ReadIndex(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), func(id [16]byte) {
+		if _, isListed := r.IDs[id]; !isListed {
+			hasNewRelease = true
+		}
+	})
+	return hasNewRelease
+}
+
 // HoldReleases makes the site send no packet outside r.IDs until the caller has closed the result
 // and the site serves the newest version on disk. It fails if the site has charged for another packet.
 // pruned is the version that relies on the hold.

@@ -202,17 +202,28 @@ func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules co
 
 // commit makes version the successor of head. The caller holds the import lock.
 func (v *Store) commit(head Head, name control.VersionName, version *disclosure.Version, rules control.BuildRules) (*Loaded, error) {
-	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), rules
-	if err := durable.MkdirAll(filepath.Dir(v.getPath(name.Number))); err != nil {
+	stored, err := v.writeVersion(version)
+	if err != nil {
+		return nil, err
+	}
+	return v.writeHead(head, name, stored, rules)
+}
+
+// writeVersion is the first step of commit. Until writeHead, the file is in no lineage, and the next build replaces it.
+func (v *Store) writeVersion(version *disclosure.Version) (*disclosure.Version, error) {
+	path := v.getPath(version.Number())
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	if err := v.removePlaintext(); err != nil {
 		return nil, err
 	}
-	stored, err := version.MoveToFile(v.getPath(name.Number))
-	if err != nil {
-		return nil, err
-	}
+	return version.MoveToFile(path)
+}
+
+// writeHead is the second step of commit. stored is the result of writeVersion.
+func (v *Store) writeHead(head Head, name control.VersionName, stored *disclosure.Version, rules control.BuildRules) (*Loaded, error) {
+	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), rules
 	return &Loaded{Version: stored, Head: head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
 }
 
