@@ -38,9 +38,13 @@ func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
 	}
 }
 
-// hasBacklog reports whether a relay has withheld the second copy of the request from a site. A hedge would overload it too.
+// hasBacklog reports whether a relay has withheld the second copy of the request from a site, or both of its relays lack
+// spare credit, so that the second declines every copy. A hedge would overload the site too.
 func (q *Query) hasBacklog(siteIndex int) bool {
-	return slices.ContainsFunc(q.routes.paths[siteIndex], func(planned path) bool { return q.requests[planned.planIndex].isWithheld(planned.position) })
+	paths := q.routes.paths[siteIndex]
+	isWithheld := func(planned path) bool { return q.requests[planned.planIndex].isWithheld(planned.position) }
+	hasSpareCredit := func(planned path) bool { return !q.requests[planned.planIndex].relay.lacksSpareCredit }
+	return slices.ContainsFunc(paths, isWithheld) || len(paths) == pathCount && !slices.ContainsFunc(paths, hasSpareCredit)
 }
 
 func (q *Query) getExtraPaths(siteIndex int) []path {
