@@ -37,7 +37,7 @@ Only the rows above were measured, so the gain of each change by itself is unkno
 | Links between entries and relays are paced by the number of entries. | Ten entries have a sixth of the links. With 1,000 sites on 16 cores, this and the pass took the mean gather from 204 to 165 ms. |
 | Surveys of a slow query are paced. | Each relay's response caused a survey of all outstanding sites: 26% of an entry's CPU in an overload at 2,000 sites. |
 | The decision runs outside the entry's mutex. | It was half of the work under that mutex. |
-| A relay's timeout includes its rounds at any load. | The distant relays were overdue for many queries, so routes moved and queries asked every relay. The share of waiting queries fell from 30% to 0.7%. |
+| A relay's timeout includes its rounds at any load. | The distant relays were overdue for many queries, so routes moved and queries asked every relay. The mean wait fell from 19 to 7 ms, and the share of waiting queries is 0.7%, where an earlier build had 30%. |
 | A local cluster leaves the entries unpinned, with two processors. | Pinned beside 65 processes, an entry got 0.37 of a core. |
 
 ## Wrong guesses
@@ -46,6 +46,20 @@ Only the rows above were measured, so the gain of each change by itself is unkno
 - That queueing alone finds the best round. It settles near saturation: fixed rounds of 100 ms save 18% of the CPU, and cost 55 ms at the median.
 - That admission had regressed, because 400 sites on 16 cores answered only 3,584 of 6,000 at 1,000/s. A repeat answered 4,804, with the cores 84% busy at 15 ms per query.
   In a run of 15 s, 123 calls failed, and the last 10 s had 3 misses. The cold start needs more than those cores; no earlier build was run beside it.
+
+## Hedges into a backlog (open)
+
+`TestRedundantRequestsDoNotOverloadSitesBelowTheirCapacity` failed in about 4% of its runs, and at the release in at least 1 of 30. In a trace, a site's second relay declined every copy,
+so no entry saw the backlog, and hedges filled the credit of all three streams.
+
+| change | failed runs | kept |
+|---|---|---|
+| a budget for hedges to sites that were late before | 5 of at most 200 | no |
+| exhausted credit counts as a backlog | 11 of 300 | no |
+| no hedge while both planned relays lack spare credit | 1 of 280 | yes |
+| no hedge while the second one does | 3 of 560 | no: it is no better, and withholds more hedges |
+
+The remaining failures were not traced. A relay cannot tell a hedge from a request that a query needs; a flag would let it withhold one as it does a second copy.
 
 ## Simulated growth
 
