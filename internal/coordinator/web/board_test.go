@@ -120,6 +120,7 @@ func (b *tab) replaceCell(selector, text string) {
 func (b *tab) exportList() [][]string {
 	b.t.Helper()
 	b.evaluate(`(URL.createObjectURL = (blob) => (blob.text().then((text) => (window.exported = text)), ""), HTMLAnchorElement.prototype.click = () => {})`)
+	b.waitUntil(`document.querySelector("#board-export:enabled")`)
 	b.click("#board-export")
 	b.waitUntil("window.exported")
 	return require.Value(csv.NewReader(strings.NewReader(b.evaluate("exported"))).ReadAll())
