@@ -68,7 +68,8 @@ func (c *Client) exchange(ctx context.Context, attempt *Attempt, r request, rema
 	if _, err := buffer.ReadFrom(io.LimitReader(source, maxResponseBytes+1)); err != nil {
 		return fmt.Errorf("read the response of %s: %w", attempt.URL, err)
 	}
-	if body = buffer.Bytes(); len(body) > maxResponseBytes {
+	body = buffer.Bytes()
+	if len(body) > maxResponseBytes {
 		return fmt.Errorf("the response of %s exceeds %d bytes", attempt.URL, maxResponseBytes)
 	}
 	attempt.Status, attempt.Body, attempt.ServerTiming = response.StatusCode, body, response.Header.Get("Server-Timing")

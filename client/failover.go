@@ -153,14 +153,16 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if problem, ok := errors.AsType[*Problem](result.Err); ok {
 				state.retryAt = time.Now().Add(problem.RetryAfter)
 				// A client with few calls cannot see an overload in the retry budget, but two refusals suggest one.
-				if refusalCount++; refusalCount >= immediateRetryCount {
+				refusalCount++
+				if refusalCount >= immediateRetryCount {
 					delay = max(delay, problem.RetryAfter/2)
 				}
 				if problem.isOverload {
 					if c.isOverloaded() {
 						delay = max(delay, problem.RetryAfter)
 					}
-					if overloadCount++; overloadCount >= immediateRetryCount {
+					overloadCount++
+					if overloadCount >= immediateRetryCount {
 						c.latencies.overloadedAt.Store(new(time.Now()))
 					}
 				}

@@ -58,7 +58,8 @@ func (e *latencyEstimator) getHedgeDelay() time.Duration {
 func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.suppressedCount = max(e.suppressedCount-1, 0); wasHedged {
+	e.suppressedCount = max(e.suppressedCount-1, 0)
+	if wasHedged {
 		e.suppressedCount = min(e.suppressedCount+callsPerNeedlessHedge, maxSuppressedCount)
 	}
 	if e.mean == 0 {

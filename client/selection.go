@@ -91,7 +91,8 @@ func (c *Client) selectCoordinator(states map[*coordinator]attemptState) *coordi
 		rank := 2 * triedCountByHost[target.host]
 		if target.isSuspect() {
 			c.startProbe(target)
-			if rank++; len(states) == 0 {
+			rank++
+			if len(states) == 0 {
 				rank += 2 // a first attempt prefers a healthy coordinator on any host
 			}
 		}

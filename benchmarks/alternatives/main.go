@@ -60,7 +60,8 @@ func parseTuning(arguments []string) (tuning, error) {
 		return t, err
 	}
 	var isKnown bool
-	if t.kind, isKnown = kinds[*kindName]; !isKnown || t.relayCount < 1 || t.relayCount > 2 {
+	t.kind, isKnown = kinds[*kindName]
+	if !isKnown || t.relayCount < 1 || t.relayCount > 2 {
 		return t, fmt.Errorf("ALTERNATIVE has -kind %q and -relays %d; expected grpc or nats, and 1 or 2", *kindName, t.relayCount)
 	}
 	return t, nil

@@ -113,7 +113,8 @@ func startBroker(network *topology) (*server.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if broker.Start(); !broker.ReadyForConnections(brokerStartTimeout) {
+	broker.Start()
+	if !broker.ReadyForConnections(brokerStartTimeout) {
 		return nil, fmt.Errorf("the broker does not listen on %s after %v", getAddress(network.ownPeer), brokerStartTimeout)
 	}
 	return broker, nil

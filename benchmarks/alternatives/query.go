@@ -118,11 +118,13 @@ func (q *query) tryClose(remaining time.Duration) (closedBy string, wait time.Du
 	if q.isWaiting && 32*q.gather.CountPending() > len(q.hasReplied) {
 		wait = max(wait, time.Until(q.lastReplyAt.Add(gather.RetransmissionGrace)))
 	}
-	if wait = min(wait, remaining); wait > 0 {
+	wait = min(wait, remaining)
+	if wait > 0 {
 		return "", wait
 	}
 	_, closedBy = q.gather.TryClose(remaining <= 0)
-	if q.isClosed = closedBy != ""; !q.isClosed && !q.isWaiting {
+	q.isClosed = closedBy != ""
+	if !q.isClosed && !q.isWaiting {
 		q.isWaiting = true
 		close(q.waiting)
 	}

@@ -138,12 +138,14 @@ func (r *relay) openScatter(s *scatter, onlineCount int) (askID uint64, timeout 
 	defer r.mutex.Unlock()
 	for position := range onlineCount {
 		asked := &s.targets[position]
-		if asked.site = r.sites[asked.name]; asked.site == nil {
+		asked.site = r.sites[asked.name]
+		if asked.site == nil {
 			asked.site = new(siteState)
 			asked.site.latency.Initialize(r.topology.siteRoundTrip)
 			r.sites[asked.name] = asked.site
 		}
-		if asked.isAwaited = s.isWaiting || !asked.site.isSuspected; asked.isAwaited {
+		asked.isAwaited = s.isWaiting || !asked.site.isSuspected
+		if asked.isAwaited {
 			s.awaitedCount++
 			timeout = max(timeout, asked.site.latency.GetTimeout())
 		}
@@ -184,7 +186,8 @@ func (r *relay) addReply(askID uint64, name string, message []byte) {
 	if site == nil {
 		return
 	}
-	if site.retryBudget.RecordResponse(); askID > site.lastRepliedID {
+	site.retryBudget.RecordResponse()
+	if askID > site.lastRepliedID {
 		now := time.Since(r.startedAt)
 		latency := max(now-time.Duration(askID)*time.Microsecond, 1)
 		site.latency.Record(latency, now)
@@ -205,7 +208,8 @@ func (r *relay) addReply(askID uint64, name string, message []byte) {
 	asked.hasReplied = true
 	asked.isHeard = len(reply) > 0 && (evidence.PeekState(reply) == evidence.Included || evidence.PeekState(reply) == evidence.Abstained)
 	if asked.isAwaited {
-		if s.awaitedCount--; s.awaitedCount == 0 {
+		s.awaitedCount--
+		if s.awaitedCount == 0 {
 			s.finish()
 		} else if s.isWaiting {
 			time.AfterFunc(waitLinger, s.finish)

@@ -39,7 +39,8 @@ func (f *connectionFlags) newClient(role auth.Role) (*client.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		if options.Token = cluster.Tokens.Clinician; role == auth.RoleAuditor {
+		options.Token = cluster.Tokens.Clinician
+		if role == auth.RoleAuditor {
 			options.Token = cluster.Tokens.Auditor
 		}
 		if len(options.URLs) == 0 {

@@ -78,7 +78,8 @@ func proposeEditedDefinitions(ctx context.Context, directory string, logger *slo
 		}
 		// An edit of several files can be half done, so two polls must agree.
 		isSettled := previousFiles == nil || reflect.DeepEqual(&files, previousFiles)
-		if previousFiles = &files; !isSettled {
+		previousFiles = &files
+		if !isSettled {
 			return nil
 		}
 		proposed, err := definitions.ReadFiles(network)

@@ -48,7 +48,8 @@ func init() {
 func askToConfirmGrowth(input io.Reader, output io.Writer, statement string) error {
 	fmt.Fprintf(output, "%s\nEnable the site with this limit? [y/N] ", statement)
 	reply, _ := bufio.NewReader(input).ReadString('\n') // the end of the input declines
-	if reply = strings.ToLower(strings.TrimSpace(reply)); reply != "y" && reply != "yes" {
+	reply = strings.ToLower(strings.TrimSpace(reply))
+	if reply != "y" && reply != "yes" {
 		return errGrowthDeclined
 	}
 	return nil

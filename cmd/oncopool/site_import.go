@@ -56,7 +56,8 @@ func init() {
 		options.Path = arguments[0]
 		options.OnStage = func(name string) {
 			bar.Describe(name)
-			if stageCount++; stageCount > 1 {
+			stageCount++
+			if stageCount > 1 {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
 		}

@@ -103,7 +103,8 @@ func addLimitFlags(command *cobra.Command) (fillLimit func(*control.Command) err
 	allowance := command.Flags().String("yearly-allowance", "", "add `POINTS` to the limit for this year and for each later one; 0 ends that")
 	return func(request *control.Command) error {
 		var limitErr, allowanceErr error
-		if request.ResetBudgetLimit = *limit == "default"; *limit != "" && !request.ResetBudgetLimit {
+		request.ResetBudgetLimit = *limit == "default"
+		if *limit != "" && !request.ResetBudgetLimit {
 			request.BudgetLimit, limitErr = parseCount[uint64]("--limit", *limit)
 		}
 		if *allowance != "" {

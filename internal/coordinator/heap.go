@@ -34,7 +34,8 @@ func (s *services) prepareHeap(ctx context.Context) {
 		if siteCount == 0 || unchangedPollCount == settledPollCount || !s.relay.HasCatalogs() {
 			return
 		}
-		if unchangedPollCount++; unchangedPollCount == settledPollCount {
+		unchangedPollCount++
+		if unchangedPollCount == settledPollCount {
 			if s.mesh.IsEntry() {
 				hugepages.GrowHeap()
 				hugepages.CollapseHeap()

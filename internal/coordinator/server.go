@@ -74,7 +74,8 @@ func (s *apiServer) serveRequests(ctx context.Context, listener net.Listener) er
 		return fmt.Errorf("serve the API: %w", err)
 	case <-ctx.Done():
 	}
-	if s.isStopping.Store(true); s.shutdownDelay != nil {
+	s.isStopping.Store(true)
+	if s.shutdownDelay != nil {
 		time.Sleep(time.Duration(*s.shutdownDelay))
 	} else if s.hasLoadBalancer.Load() {
 		time.Sleep(defaultShutdownDelay)

@@ -99,7 +99,8 @@ func (m *maintainer) enforceRevocationsDuring(ctx context.Context, interval time
 				return
 			}
 			overdue = time.After(interval)
-			if closeRevokedConnections(m.Runtime); fallback != nil {
+			closeRevokedConnections(m.Runtime)
+			if fallback != nil {
 				requestContext, cancel := context.WithCancel(ctx)
 				stop := context.AfterFunc(taskContext, cancel)
 				_ = fallback.UpdateRevocations(requestContext) // refresh reports an authority that is out of reach

@@ -30,7 +30,8 @@ func (r *Runtime) WatchNetwork(apply func(*config.Network)) {
 	}
 	r.watchers.mutex.Lock()
 	defer r.watchers.mutex.Unlock()
-	if r.watchers.callbacks = append(r.watchers.callbacks, apply); r.watchers.changed != nil {
+	r.watchers.callbacks = append(r.watchers.callbacks, apply)
+	if r.watchers.changed != nil {
 		apply(r.watchers.changed)
 	}
 }

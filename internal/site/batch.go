@@ -52,7 +52,8 @@ func (b *requestBatch) addRequest(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if b.requests = append(b.requests, request); len(b.requests) == maxBatchSize {
+	b.requests = append(b.requests, request)
+	if len(b.requests) == maxBatchSize {
 		b.answerRequests()
 	}
 	return nil

@@ -67,7 +67,8 @@ type replyCache struct {
 
 // selectDefinition returns the cache that answers under a definition, or nil. c may be nil. A pause applies under any definition.
 func (c *replyCache) selectDefinition(id wire.DefinitionID) *replyCache {
-	if c = c.findDefinition(id); c != nil && !c.isPaused && c.version.ListChangedTerms() != nil {
+	c = c.findDefinition(id)
+	if c != nil && !c.isPaused && c.version.ListChangedTerms() != nil {
 		return nil
 	}
 	return c
@@ -126,7 +127,8 @@ func (c *replyCache) probe(key []byte, hash uint64) (entry cacheEntry, slot *uin
 			return nil, slot, tag
 		}
 		if *slot&^(cacheArenaBytes-1) == tag {
-			if entry = c.arena[*slot%cacheArenaBytes:]; string(entry.getKey()) == string(key) {
+			entry = c.arena[*slot%cacheArenaBytes:]
+			if string(entry.getKey()) == string(key) {
 				return entry, slot, tag
 			}
 		}
@@ -151,7 +153,8 @@ func (c *replyCache) findEntries(requests []wire.Request, results []result) (mis
 		c.prefetchSum += c.arena[offset] + c.arena[min(offset+cacheLineBytes, len(c.arena)-1)] + c.arena[min(offset+2*cacheLineBytes, len(c.arena)-1)]
 	}
 	for index, hash := range c.hashes {
-		if results[index].entry, _, _ = c.probe(requests[index].ProfileKey, hash); results[index].entry == nil {
+		results[index].entry, _, _ = c.probe(requests[index].ProfileKey, hash)
+		if results[index].entry == nil {
 			missCount++
 		}
 	}
@@ -166,7 +169,8 @@ func (c *replyCache) removeEntries() {
 // setCatalogKey empties the cache if the key has changed.
 func (c *replyCache) setCatalogKey(key *[]byte) {
 	if key != c.catalogKey {
-		if c.catalogKey, c.tokenizer = key, evidence.NewTokenizer(*key); c.entryCount > 0 {
+		c.catalogKey, c.tokenizer = key, evidence.NewTokenizer(*key)
+		if c.entryCount > 0 {
 			c.removeEntries()
 		}
 	}

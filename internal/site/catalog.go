@@ -38,7 +38,8 @@ func (s *site) addCatalogs(ctx context.Context, request *wire.RegisterRequest, r
 		if version == nil {
 			continue
 		}
-		if catalogs[index] = previous[index]; registered.EvidenceVersion == s.loaded.Number() && !registered.HasLeft &&
+		catalogs[index] = previous[index]
+		if registered.EvidenceVersion == s.loaded.Number() && !registered.HasLeft &&
 			previous[index].CatalogPartCount > 0 && (keyID == 0 || keyID == previous[index].CatalogKeyID) {
 			if err := s.upgradeSketch(&catalogs[index], version, key); err != nil {
 				return err

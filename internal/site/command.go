@@ -123,7 +123,8 @@ func (s *site) savePauseAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if stored.Revision++; stored.Mode != control.ModeLeft {
+	stored.Revision++
+	if stored.Mode != control.ModeLeft {
 		stored.Mode = control.ModePaused
 	}
 	if _, err := s.settingsRegister.CompareAndSwap(ctx, version, stored); err != nil {

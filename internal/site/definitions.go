@@ -89,7 +89,8 @@ func (s *site) followDefinitions(ctx context.Context, state wire.DefinitionState
 		s.prepareNextAt = time.Now().Add(delay)
 		time.AfterFunc(delay, s.requestReconcile)
 	}
-	if s.definitions.Store(set); err == nil {
+	s.definitions.Store(set)
+	if err == nil {
 		err = versions.WriteDefinitions(s.cfg, set)
 	}
 	s.areDefinitionsSaved = err == nil
@@ -105,7 +106,8 @@ func (s *site) rebuildVersions(ctx context.Context) (nextErr, err error) {
 	}
 	// A starting site first serves the active definition, and the next reconciliation builds the rest.
 	isStarting := !s.hasBuiltActiveVersion
-	if s.hasBuiltActiveVersion = true; isStarting && (s.loaded.NeedsSections() || !set.State.Next.IsZero()) {
+	s.hasBuiltActiveVersion = true
+	if isStarting && (s.loaded.NeedsSections() || !set.State.Next.IsZero()) {
 		s.requestReconcile()
 		return nil, nil
 	}

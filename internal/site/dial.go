@@ -91,7 +91,8 @@ func (s *streams) run(ctx context.Context) {
 		}
 		if s.waitUntil(ctx.Done(), func() bool { return hasChanged() || shouldSwitch() }) &&
 			!s.waitWithTimeout(ctx, delay, func() bool { return hasChanged() || !shouldSwitch() }) && ctx.Err() == nil {
-			if usesFallback = !usesFallback; usesFallback {
+			usesFallback = !usesFallback
+			if usesFallback {
 				s.logger.Warn("no coordinator of the site's region is reachable, or its standby is not; dialing its backup region")
 			}
 		}

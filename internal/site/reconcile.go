@@ -54,7 +54,8 @@ func (s *site) runReconciliations(ctx context.Context) {
 			backoff.Reset()
 		}
 		if budget := s.getBudget(); budget != nil && budget.Warning != lastWarning {
-			if lastWarning = budget.Warning; lastWarning != "" {
+			lastWarning = budget.Warning
+			if lastWarning != "" {
 				s.logger.Warn(lastWarning, "limit", budget.Limit, "spent", budget.Spent)
 			}
 		}

@@ -55,7 +55,8 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		}
 		return
 	}
-	if cache = cache.selectDefinition(definitionID); cache != nil {
+	cache = cache.selectDefinition(definitionID)
+	if cache != nil {
 		r.prepareResults(cache, requests, results, now)
 	}
 	r.metrics.countResults(results)

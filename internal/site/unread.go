@@ -27,7 +27,8 @@ func describeUnreadFindings(version *disclosure.Version, definition *definition.
 	var warnings []string
 	addWarning := func(names []string, format string) {
 		slices.Sort(names)
-		if names = slices.Compact(names); len(names) > maxNameCount {
+		names = slices.Compact(names)
+		if len(names) > maxNameCount {
 			names = append(names[:maxNameCount], fmt.Sprintf("%d more", len(names)-maxNameCount))
 		}
 		if len(names) > 0 {

@@ -219,7 +219,8 @@ func (c *caseComparison) comparePacket(query *caseQuery, siteIndex int, site str
 	case omittedCount > guardAllowance:
 		c.statistics.PacketsOverAllowanceCount++
 	case omittedCount == 0 && hasKnownCourses:
-		if c.statistics.ExactPacketCount++; packets.SiteCountsHashes[siteIndex] != expected.countsHash {
+		c.statistics.ExactPacketCount++
+		if packets.SiteCountsHashes[siteIndex] != expected.countsHash {
 			c.found.add("cases/counts", "%s: the counts of %s for %s differ from its case file", id, site, query.answer.Profile)
 		}
 		// A site keeps its exclusions through the withdrawal of one or two patients.
@@ -235,7 +236,8 @@ func (c *caseComparison) compareCoverage(query *caseQuery) {
 	isOverstated := func(unheardCount int) bool {
 		return answer.EvidenceCoverage*float64(heardCount+unheardCount) > float64(heardCount)+1e-6
 	}
-	if c.statistics.AnswerCount++; isOverstated(query.minUnheardCount) {
+	c.statistics.AnswerCount++
+	if isOverstated(query.minUnheardCount) {
 		c.found.add("cases/coverage", "%s: coverage.evidence is %v for %s, but %d patients were heard and at least %d were not",
 			answer.QueryID, answer.EvidenceCoverage, answer.Profile, heardCount, query.minUnheardCount)
 	} else if isOverstated(query.unheardCount) {

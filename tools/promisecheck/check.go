@@ -159,7 +159,8 @@ func checkRegister(found violations, id string, history *queryHistory) {
 					found.add("once/verification", "%s: %s does not reproduce the answer", id, r.Coordinator)
 				}
 			case operationSubmit, operationRead, operationReadWithIssuedToken:
-				if answerDigest = cmp.Or(answerDigest, r.Digest); r.Digest != answerDigest {
+				answerDigest = cmp.Or(answerDigest, r.Digest)
+				if r.Digest != answerDigest {
 					found.add("saved/changed", "%s: bodies %s and %s", id, answerDigest, r.Digest)
 				}
 				if r.Operation == operationSubmit && !hasSavedProfile {

@@ -36,7 +36,8 @@ func (in *checkInput) addRequest(logged *loggedRequest) {
 	if r.Operation == operationSubmit {
 		r.Profile = logged.TumorProfile.formatKey()
 	}
-	if r.IsFinalRead = r.Operation == operationFinalRead; r.IsFinalRead {
+	r.IsFinalRead = r.Operation == operationFinalRead
+	if r.IsFinalRead {
 		r.Operation = operationRead
 	}
 	if r.Status != http.StatusOK {

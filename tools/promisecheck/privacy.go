@@ -106,7 +106,8 @@ func checkPrivacy(found violations, in *checkInput) {
 		if answer.Profile != probeProfileKey {
 			continue
 		}
-		if isProbe[answer.PacketsDigest] = true; countStates(answer.States, stateIncluded)+len(answer.ExhaustedSites) > 0 {
+		isProbe[answer.PacketsDigest] = true
+		if countStates(answer.States, stateIncluded)+len(answer.ExhaustedSites) > 0 {
 			found.add("privacy/probe", "%s: a site with two matching patients did not abstain: %s", answer.QueryID, answer.States)
 		}
 	}

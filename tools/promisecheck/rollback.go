@@ -27,7 +27,8 @@ func splitLostAnswers(histories map[string]*queryHistory, faults []fault) map[[2
 					after.addRequest(r)
 				}
 			}
-			if before.isLost = isAnswerLost(before, after); before.isLost {
+			before.isLost = isAnswerLost(before, after)
+			if before.isLost {
 				histories[id], histories[fmt.Sprint(id, " before ", rollback.ResumeTime)] = after, before
 				for _, r := range before.requests {
 					lostByDigest[[2]string{id, r.Digest}] = before
@@ -67,7 +68,8 @@ func checkSuspensions(found violations, in *checkInput) {
 			if r.Start < f.Start || r.End >= f.End {
 				continue
 			}
-			if isCauseNamed = isCauseNamed || r.isSuspended(); r.isServed() {
+			isCauseNamed = isCauseNamed || r.isSuspended()
+			if r.isServed() {
 				found.add("rollback/served", "%s: %s returned %d to the %s at %d, expected 503", r.QueryID, r.Coordinator, r.Status, r.Operation, r.Start)
 			}
 		}

@@ -18,7 +18,8 @@ func checkWithheld(found violations, answer *answerSummary, packets *packetsSumm
 		found.add("withheld/listed", "%s: withheld_site_count is %d, and the packets list %d", id, answer.WithheldSiteCount, len(packets.WithheldBounds))
 	}
 	for index, bound := range packets.WithheldBounds {
-		if boundSum += bound; answer.States[index] != stateAbstained {
+		boundSum += bound
+		if answer.States[index] != stateAbstained {
 			found.add("withheld/listed", "%s: site %d withheld, but is %c in the answer", id, index, answer.States[index])
 		}
 	}

@@ -59,7 +59,8 @@ func CompareEndpoints(answers []*client.Answer) *Comparison {
 				}
 			}
 			cell := newComparisonCell(&row)
-			if comparison.Rows[index].Cells[column] = cell; cell.IsLeading {
+			comparison.Rows[index].Cells[column] = cell
+			if cell.IsLeading {
 				leadCounts[row.Therapy]++
 				leaders, maxLeadCount = append(leaders, row.Therapy), max(maxLeadCount, leadCounts[row.Therapy])
 			}

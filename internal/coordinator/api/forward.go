@@ -163,7 +163,8 @@ func decodeForwardedRequest(ctx context.Context, payload []byte, age time.Durati
 	if err != nil {
 		return nil, err
 	}
-	if request.RemoteAddr = forwarded.RemoteAddress; forwarded.SourceDigest != "" {
+	request.RemoteAddr = forwarded.RemoteAddress
+	if forwarded.SourceDigest != "" {
 		request.Header.Set(client.SourceHeader, forwarded.SourceDigest)
 	}
 	return request, nil

@@ -44,7 +44,8 @@ func (s *server) startHeartbeats(w http.ResponseWriter) (stop func()) {
 		if timer == nil {
 			return
 		}
-		if timer.Reset(client.HeartbeatInterval); s.isStoreResponding() {
+		timer.Reset(client.HeartbeatInterval)
+		if s.isStoreResponding() {
 			s.sendHeartbeat(w)
 		}
 	})

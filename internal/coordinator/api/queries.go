@@ -107,7 +107,8 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	followUp := s.newFollowUpRequest(ctx, input.Body.FollowUp)
 	canonical, err := s.normalizeProfile(lookupContext, query.Definition, &input.Body.Profile)
 	// The backend requires a positive timeout.
-	if query.Timeout = max(query.Timeout-time.Since(startedAt), time.Millisecond); err != nil {
+	query.Timeout = max(query.Timeout-time.Since(startedAt), time.Millisecond)
+	if err != nil {
 		if input.Body.QueryID == nil {
 			return nil, err
 		}

@@ -60,7 +60,8 @@ func (h *Holder) SetSites(ctx context.Context, sites []*roster.Site, onLoad func
 	for _, site := range sites {
 		for _, description := range site.ListCatalogs() {
 			key := Key{site.Name, description.CatalogDigest}
-			if h.loads[key] = previous[key]; h.loads[key] == nil {
+			h.loads[key] = previous[key]
+			if h.loads[key] == nil {
 				h.loads[key] = h.startLoad(ctx, &roster.Site{Name: site.Name, Registration: wire.Registration{CatalogDescription: description}}, onLoad)
 			}
 			delete(previous, key)

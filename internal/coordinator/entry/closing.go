@@ -76,7 +76,8 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 		return Progress{NeedsRoster: true}
 	}
 	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
-	if q.isDecisionPrepared = progress.NeedsDecision; progress.NeedsDecision {
+	q.isDecisionPrepared = progress.NeedsDecision
+	if progress.NeedsDecision {
 		return progress
 	}
 	if progress.WakeAt == 0 {

@@ -62,7 +62,8 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 		m.recordFirstResponse(q, sent, response, now)
 		m.updateShare(len(q.sites), now)
 	}
-	if sent.scatterID = response.ScatterID; response.ScatterID == 0 && sent.slot == wire.SlotSecondPath {
+	sent.scatterID = response.ScatterID
+	if response.ScatterID == 0 && sent.slot == wire.SlotSecondPath {
 		sent.sentAt = 0
 	} else if response.ScatterID == 0 {
 		sent.isDeclined = true
@@ -102,7 +103,8 @@ func (m *Machine) recordFirstResponse(q *Query, sent *request, response *wire.Re
 		return
 	}
 	// One relay's backlog is a reason for the second path, so only a majority suspends it.
-	if q.busyCount++; 2*q.busyCount > q.plannedCount {
+	q.busyCount++
+	if 2*q.busyCount > q.plannedCount {
 		m.secondPathResumesAt = now + gather.MinSiteTimeout
 	}
 }
@@ -120,7 +122,8 @@ func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.Ite
 		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex, data) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
 			return
 		}
-		if b.replies = append(b.replies, encodedReply{siteIndex, data}); site.replyNumber == 0 {
+		b.replies = append(b.replies, encodedReply{siteIndex, data})
+		if site.replyNumber == 0 {
 			site.replyNumber = int32(len(b.replies))
 			b.repliedCount++
 		}

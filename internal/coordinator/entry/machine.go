@@ -108,7 +108,8 @@ func (r *RelayConn) getTimeout() time.Duration {
 // expectRounds takes the size of the network before each request.
 func (r *RelayConn) expectRounds(siteCount int, now time.Duration) {
 	maxInterval := wire.GetMaxRoundInterval(siteCount)
-	if r.isInLargeNetwork = maxInterval > wire.MaxRoundInterval; r.isInLargeNetwork && now-r.respondedAt >= gather.MinSiteTimeout {
+	r.isInLargeNetwork = maxInterval > wire.MaxRoundInterval
+	if r.isInLargeNetwork && now-r.respondedAt >= gather.MinSiteTimeout {
 		r.startInterval = maxInterval
 	}
 }
@@ -153,7 +154,8 @@ func (m *Machine) SetLiveness(relay *RelayConn, liveness transport.Liveness, now
 	if liveness.IsSilent != relay.liveness.IsSilent {
 		m.changeRelay(relay, now, func() { relay.liveness = liveness })
 	}
-	if relay.liveness = liveness; liveness.RoundTrip > 0 {
+	relay.liveness = liveness
+	if liveness.RoundTrip > 0 {
 		relay.latency.Initialize(liveness.RoundTrip + gather.RetransmissionGrace)
 	}
 	if relay.minRoundTrip == 0 || liveness.RoundTrip < relay.minRoundTrip {

@@ -166,7 +166,8 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 			}))
 		}
 	}
-	if sent.sentAt = now; relay.unansweredSince == 0 {
+	sent.sentAt = now
+	if relay.unansweredSince == 0 {
 		relay.unansweredSince = now
 	}
 	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), &wire.Gather{

@@ -170,7 +170,8 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	for index, site := range sites.Sites {
 		built.minIncarnations[index] = built.streams[index].getMinIncarnation()
 		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
-		if relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now); len(relays) == 0 {
+		relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now)
+		if len(relays) == 0 {
 			relays = r.listHolders(site, now)
 		}
 		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]

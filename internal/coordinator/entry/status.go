@@ -56,7 +56,8 @@ func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
 				continue
 			}
 			site.NeedsImport = site.NeedsImport || impaired.NeedsImport
-			if site.DiskFailing = site.DiskFailing || impaired.IsDiskFailing; impaired.IsBudgetSpent {
+			site.DiskFailing = site.DiskFailing || impaired.IsDiskFailing
+			if impaired.IsBudgetSpent {
 				site.Budget = client.BudgetSpent
 			} else if impaired.IsBudgetLow && site.Budget == client.BudgetOK {
 				site.Budget = client.BudgetLow

@@ -111,7 +111,8 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	case !errors.Is(err, kv.ErrNotFound):
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	if q.startPhase(timing.PhaseGather); q.OnStart != nil {
+	q.startPhase(timing.PhaseGather)
+	if q.OnStart != nil {
 		q.OnStart()
 	}
 	closedBy, err := e.awaitClose(ctx, q, notified)

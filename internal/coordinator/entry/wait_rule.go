@@ -99,7 +99,8 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 		return Progress{Err: m.explainFailure(q, sites, now)}
 	}
 	// A query that only waits for a few late sites is no load.
-	if q.isWaiting = true; !sites.hasBacklog && m.areFewSites(sites.unresolvedCount, q) {
+	q.isWaiting = true
+	if !sites.hasBacklog && m.areFewSites(sites.unresolvedCount, q) {
 		m.returnCredit(q, true, now)
 	}
 	return Progress{WakeAt: nextCheckAt}

@@ -31,7 +31,8 @@ func (r *routes) adjustDemand(demand withholding.Demand, now time.Duration) with
 	var absentBound, totalBound int64
 	for index, site := range r.streams {
 		bound := int64(r.roster.Sites[index].PatientBound)
-		if totalBound += bound; len(site.workingRelays) == 0 || now < site.offlineUntil {
+		totalBound += bound
+		if len(site.workingRelays) == 0 || now < site.offlineUntil {
 			absentBound += bound
 		}
 	}

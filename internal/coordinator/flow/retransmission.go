@@ -38,7 +38,8 @@ func (e *LatencyEstimate) Record(latency, now time.Duration) {
 		return
 	}
 	isFirstOverdue := latency > e.GetTimeout() && !e.wasOverdue
-	if e.sampledAt, e.wasOverdue = now, latency > e.GetTimeout(); isFirstOverdue {
+	e.sampledAt, e.wasOverdue = now, latency > e.GetTimeout()
+	if isFirstOverdue {
 		return
 	}
 	deviation := min(latency, 2*e.GetTimeout()) - e.smoothed

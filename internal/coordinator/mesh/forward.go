@@ -61,7 +61,8 @@ func (n *Node) Forward(request Request, onResult func(Response, error)) (cancel 
 
 // runChecks advances request now, and at intervals until it ends. The caller holds the mutex.
 func (n *Node) runChecks(request *forwardedRequest) {
-	if n.advanceRequest(request); request.onResult == nil {
+	n.advanceRequest(request)
+	if request.onResult == nil {
 		return
 	}
 	n.RunAfter(min(checkInterval, request.startedAt+request.Timeout-n.GetTime()), func() {

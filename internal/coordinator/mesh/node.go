@@ -140,7 +140,8 @@ func (n *Node) Poll(health Health) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := n.GetTime()
-	if n.health.Store(&health); n.updateRole(now) {
+	n.health.Store(&health)
+	if n.updateRole(now) {
 		n.updateLinks()
 	}
 	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, now)
@@ -149,7 +150,8 @@ func (n *Node) Poll(health Health) {
 // updateRole reports whether the node needs other links than before.
 func (n *Node) updateRole(now time.Duration) (isChanged bool) {
 	topology := n.topology.Load()
-	if n.isEntry.Store(n.decideIsEntry(topology, now)); n.IsEntry() {
+	n.isEntry.Store(n.decideIsEntry(topology, now))
+	if n.IsEntry() {
 		n.gatherLinksEndAt = now + retirementDelay
 		if topology.hasTier() {
 			n.requestLinksEndAt = now + retirementDelay

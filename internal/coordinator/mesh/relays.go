@@ -148,7 +148,8 @@ func (n *Node) addEntry(conn Conn) transport.Handler {
 			return err
 		}
 		result, err := n.ServeCall(call.Kind, call.Payload)
-		if call.Payload = wire.Marshal(result); err != nil {
+		call.Payload = wire.Marshal(result)
+		if err != nil {
 			call.Failure = err.Error()
 		}
 		wire.SendOrClose(conn, kindResult, wire.Marshal(call))

@@ -56,7 +56,8 @@ func (c *StoreClock) Run(ctx context.Context) {
 		}
 		isDue := !now.Before(c.dueAt)
 		c.mutex.Unlock()
-		if polledAt = now; isDue {
+		polledAt = now
+		if isDue {
 			c.measureClock(ctx, now)
 		}
 	}
@@ -88,7 +89,8 @@ func (c *StoreClock) measureClock(ctx context.Context, sentAt time.Time) {
 		}
 		c.origin, c.isSynced = origin, true
 	}
-	if c.measuredAt = sentAt; !c.dueAt.After(sentAt) {
+	c.measuredAt = sentAt
+	if !c.dueAt.After(sentAt) {
 		c.dueAt = sentAt.Add(clockRefreshInterval)
 	}
 }

@@ -206,7 +206,8 @@ func (a *account) finishExchange(planned *exchange, register kv.Register, isAppl
 	isRecalled := a.lease.isRecalled || slices.ContainsFunc(stored.leases, func(l lease) bool { return l.id == a.lease.id && l.isRecalled })
 	if isApplied {
 		a.lease, a.unwritten = planned.lease, slices.Delete(a.unwritten, 0, planned.writtenCount)
-		if a.unusedCount += planned.addedCount; a.lease.id == 0 {
+		a.unusedCount += planned.addedCount
+		if a.lease.id == 0 {
 			a.defersReturnUntil = time.Time{}
 		}
 		if a.demand <= planned.demand {
@@ -216,7 +217,8 @@ func (a *account) finishExchange(planned *exchange, register kv.Register, isAppl
 	if isRecalled && a.lease.id != 0 {
 		a.disableLease()
 	}
-	if a.decideWaiters(now); !isApplied && planned.data != nil {
+	a.decideWaiters(now)
+	if !isApplied && planned.data != nil {
 		a.delegateWaiters(now, func(w *waiter) bool {
 			w.conflictCount++
 			return isBusy || w.conflictCount >= maxConflictCount

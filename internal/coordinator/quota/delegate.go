@@ -76,7 +76,8 @@ func (l *Limiter) awaitVerdict(ctx context.Context, requesterName, profileKey st
 	for {
 		callContext, cancelCall := context.WithTimeout(ctx, delegateTimeout)
 		verdict, err := l.Delegate(callContext, requesterName, profileKey)
-		if cancelCall(); err != nil {
+		cancelCall()
+		if err != nil {
 			return Verdict{}
 		} else if verdict != (Verdict{}) {
 			return verdict

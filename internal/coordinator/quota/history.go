@@ -151,14 +151,16 @@ func (h *history) checkLimits(windows []window, now time.Time) *ExceededError {
 func (h *history) encode() []byte {
 	data := append(make([]byte, 0, 3+len(h.leases)*leaseLength+len(h.admissions)*admissionLength), formatWithoutLeases)
 	if len(h.leases) > 0 || h.isSealed {
-		if data[0] = formatWithLeases; h.isSealed {
+		data[0] = formatWithLeases
+		if h.isSealed {
 			data[0] = formatSealed
 		}
 		data = binary.BigEndian.AppendUint16(data, uint16(len(h.leases)))
 	}
 	for _, l := range h.leases {
 		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, l.id), uint64(l.expiresAt.Unix()))
-		if data = append(data, byte(l.size), 0); l.isRecalled {
+		data = append(data, byte(l.size), 0)
+		if l.isRecalled {
 			data[len(data)-1] = 1
 		}
 	}

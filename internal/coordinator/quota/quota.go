@@ -115,7 +115,8 @@ func (l *Limiter) SetLimits(limits config.RequesterLimits) {
 	isLowered := !slices.EqualFunc(windows, l.windows, func(next, earlier window) bool { return next.limit >= earlier.limit })
 	l.windows = windows
 	for _, a := range l.accounts {
-		if a.windows = windows; isLowered && a.lease.id != 0 {
+		a.windows = windows
+		if isLowered && a.lease.id != 0 {
 			l.startReturn(a)
 		}
 	}
@@ -210,7 +211,8 @@ func (l *Limiter) ReturnLeases(ctx context.Context) {
 	l.mutex.Lock()
 	l.isStopping = true
 	for _, a := range l.accounts {
-		if a.demand = demandNone; a.lease.id != 0 {
+		a.demand = demandNone
+		if a.lease.id != 0 {
 			l.startReturn(a)
 			pending = append(pending, a.synced)
 		}

@@ -101,7 +101,8 @@ func (m *Machine) SetCatalogs(catalogs map[coverage.Key]*coverage.Catalog) { m.c
 // SetDefinitions replaces Definitions, and prompts the sites to follow a new state.
 func (m *Machine) SetDefinitions(set *definitions.Set, now time.Duration) {
 	isChanged := set.State != m.Definitions.State
-	if m.Definitions = set; !isChanged {
+	m.Definitions = set
+	if !isChanged {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {

@@ -177,7 +177,8 @@ func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster, set *defi
 func (r *Relay) SetHeldRegions(ctx context.Context, regions []string) {
 	r.lock()
 	defer r.unlock()
-	if r.HeldRegions = regions; len(r.roster.Sites) > 0 {
+	r.HeldRegions = regions
+	if len(r.roster.Sites) > 0 {
 		r.loadCatalogs(ctx)
 	}
 }

@@ -66,7 +66,8 @@ func (m *Machine) spendSpareCredit(now time.Duration) bool {
 	// The bucket holds one tumor board's burst. In a larger one, the copies would queue on the links.
 	limit := m.SecondPathRate / 20
 	m.spareCredit = max(min(m.spareCredit+m.SecondPathRate*(now-m.refilledAt).Seconds(), limit)-1, -limit)
-	if m.refilledAt = now; m.spareCredit < 1 {
+	m.refilledAt = now
+	if m.spareCredit < 1 {
 		if now-m.saturatedAt >= gather.MinSiteTimeout || m.saturatedAt == 0 {
 			m.saturatedSince = now
 		}
@@ -111,7 +112,8 @@ func (m *Machine) Tick(now time.Duration) {
 		if s.pendingCount == 0 {
 			m.free = append(m.free, s)
 		}
-		if s.isActive = s.pendingCount > 0 && (s.awaitedCount > 0 || s.mode == wire.ModeWait); s.isActive {
+		s.isActive = s.pendingCount > 0 && (s.awaitedCount > 0 || s.mode == wire.ModeWait)
+		if s.isActive {
 			sendAt, checkAt = min(sendAt, s.sendAt), min(checkAt, s.checkAt)
 			if s.sentAt != 0 {
 				retransmitAt = min(retransmitAt, s.sendAt)
@@ -222,14 +224,16 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 	}
 	state.requestCount++
 	// Half of the budget is reserved for the queries that wait for the site.
-	if state.lastSentAt = now; isRetransmission && (stream.acknowledgedID+1 < state.firstRequestID ||
+	state.lastSentAt = now
+	if isRetransmission && (stream.acknowledgedID+1 < state.firstRequestID ||
 		s.mode != wire.ModeWait && stream.retryBudget.IsHalfSpent() || !stream.retryBudget.TrySpend()) {
 		return
 	}
 	requestID := stream.recordRequest(s.id, position, now)
 	query, requester, profile := wire.SplitRequestBody(s.body)
 	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), query...), requester, profile)
-	if m.RequestCount++; isRetransmission {
+	m.RequestCount++
+	if isRetransmission {
 		m.RetransmissionCount++
 		state.wasRetransmitted = true
 	} else {

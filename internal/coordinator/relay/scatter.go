@@ -68,7 +68,8 @@ func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 	if state.status == wire.ItemNone {
 		s.awaitedCount--
 	}
-	if state.status = status; isFinal(status) {
+	state.status = status
+	if isFinal(status) {
 		s.pendingCount--
 	}
 }
@@ -210,7 +211,8 @@ func (m *Machine) addReply(s *scatter, source *Stream, position int, message []b
 
 // respond sends the entry what it has not been sent yet.
 func (m *Machine) respond(s *scatter, now time.Duration) {
-	if m.appendStatuses(s); len(s.items) > 0 {
+	m.appendStatuses(s)
+	if len(s.items) > 0 {
 		for index := range s.boundTargets {
 			m.appendBound(s, len(s.targets)+index, &s.boundTargets[index])
 		}

@@ -73,7 +73,8 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 		OnClose: func(error) {
 			now := r.lock()
 			defer r.unlock()
-			if delete(r.attached, opened); opened.stream != nil {
+			delete(r.attached, opened)
+			if opened.stream != nil {
 				r.machine.Detach(opened.stream, now)
 			}
 		},

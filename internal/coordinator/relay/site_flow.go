@@ -90,7 +90,8 @@ func (f *siteFlow) recordRequest(scatterID uint64, position int, now time.Durati
 func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID uint64, queueingDelay time.Duration) {
 	f.retryBudget.RecordResponse()
 	f.hasTimedOut = f.hasTimedOut || f.isSilent(now)
-	if f.unansweredSince = 0; f.lastRequestID-requestID >= requestHistoryCount {
+	f.unansweredSince = 0
+	if f.lastRequestID-requestID >= requestHistoryCount {
 		return 0, -1
 	}
 	request := f.getRequest(requestID)
@@ -109,7 +110,8 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 		return request.scatterID, -1
 	}
 	// The rounds that a pause has held back arrive together, and count once.
-	if queueingDelay = f.recordRound(now); gap < time.Millisecond {
+	queueingDelay = f.recordRound(now)
+	if gap < time.Millisecond {
 		queueingDelay = -1
 	} else if queueingDelay <= 2*gather.RetransmissionGrace || !isRising {
 		f.queuedRoundCount = 0
@@ -130,7 +132,8 @@ func (f *siteFlow) recordDelay(now time.Duration) {
 func (f *siteFlow) recordRound(now time.Duration) time.Duration {
 	f.latency.Record(f.lastLatency, now)
 	f.hasTimedOut = f.hasTimedOut && f.lastLatency >= gather.MinSiteTimeout
-	if f.suspectedSince = cmp.Or(f.suspectedSince, now); f.lastLatency <= gather.MaxAwaitedLatency {
+	f.suspectedSince = cmp.Or(f.suspectedSince, now)
+	if f.lastLatency <= gather.MaxAwaitedLatency {
 		f.suspectedSince = 0
 	}
 	if now-f.secondStartedAt >= time.Second || f.minLatencies[0] == 0 {

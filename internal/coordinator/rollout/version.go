@@ -34,7 +34,8 @@ func ListOutdatedNodes(ctx context.Context, store kv.Client, endpoint *transport
 				outdated[index] = err.Error()
 				return
 			}
-			if conn.Close(nil); !slices.Contains(transport.ListProtocols(transport.NewestVersion), conn.Protocol()) {
+			conn.Close(nil)
+			if !slices.Contains(transport.ListProtocols(transport.NewestVersion), conn.Protocol()) {
 				outdated[index] = fmt.Sprintf("%s speaks only %s", peer.Name, conn.Protocol())
 			}
 		})

@@ -32,7 +32,8 @@ func updateRegistration(ctx context.Context, store kv.Client, siteName string, u
 	_, err := kv.UpdateRegister(ctx, store, siteKeyPrefix+siteName, func(data []byte) ([]byte, error) {
 		current, _ := decodeRegistration(data)
 		next = current
-		if update(&next, len(data) > 0); next == current {
+		update(&next, len(data) > 0)
+		if next == current {
 			return nil, nil
 		}
 		next.Format = registrationFormat
@@ -58,7 +59,8 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 		}
 	}
 	result.Registration, err = updateRegistration(ctx, store, site.Name, func(current *wire.Registration, _ bool) {
-		if result.IsAccepted = canReplace(current, request); !result.IsAccepted {
+		result.IsAccepted = canReplace(current, request)
+		if !result.IsAccepted {
 			return
 		}
 		current.Region, current.Incarnation, current.HasLeft, current.IsPaused = site.Region, request.Incarnation, request.HasLeft, request.IsPaused

@@ -45,7 +45,8 @@ func AddUnknownSites(ctx context.Context, store kv.Client, enrolled []transport.
 		}
 		var isAdded bool
 		_, err := updateRegistration(ctx, store, site.Name, func(current *wire.Registration, exists bool) {
-			if isAdded = isUnknown(current, exists, restoreID); isAdded {
+			isAdded = isUnknown(current, exists, restoreID)
+			if isAdded {
 				current.Format, current.Region, current.HasLeft, current.IsRemoved = registrationFormat, site.Region, false, false
 			}
 		})

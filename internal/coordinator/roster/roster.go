@@ -129,11 +129,13 @@ func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
 	r.Sites, r.departed = slices.Clone(previous.Sites), maps.Clone(previous.departed)
 	var hasOtherMembers, hasOtherResults, hasOtherSketches bool
 	for _, site := range changed {
-		if delete(r.departed, site.Name); site.HasLeft {
+		delete(r.departed, site.Name)
+		if site.HasLeft {
 			r.departed[site.Name] = site
 		}
 		index, wasEnrolled := previous.FindIndex(site.Name)
-		if hasOtherMembers = hasOtherMembers || wasEnrolled == site.HasLeft; !wasEnrolled {
+		hasOtherMembers = hasOtherMembers || wasEnrolled == site.HasLeft
+		if !wasEnrolled {
 			r.Sites = append(r.Sites, site)
 			continue
 		}

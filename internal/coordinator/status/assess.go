@@ -80,7 +80,8 @@ func addNodeMeasurements(view *client.NetworkStatus, results probe.Results) {
 func discountStalledCoordinators(view *client.NetworkStatus) {
 	isStalled, hasHealthyRelay := map[string]bool{}, map[string]bool{}
 	for _, node := range view.Coordinators {
-		if isStalled[node.Name] = node.StallShare >= problemStallShare; node.Reachable {
+		isStalled[node.Name] = node.StallShare >= problemStallShare
+		if node.Reachable {
 			hasHealthyRelay[node.Region] = hasHealthyRelay[node.Region] || !isStalled[node.Name]
 		}
 	}

@@ -28,7 +28,8 @@ func MeasurePreparation(sites []client.SiteStatus) (progress Preparation) {
 			continue
 		}
 		progress.SiteCount++
-		if patientCount += site.PatientBound; site.Prepared {
+		patientCount += site.PatientBound
+		if site.Prepared {
 			progress.PreparedCount++
 		} else if unpreparedPatientCount += site.PatientBound; site.Online {
 			progress.AwaitedSites = append(progress.AwaitedSites, site.Name)

@@ -111,7 +111,8 @@ func (h *History) RecordAnswer(sites []evidence.SiteResult, coverageReasons []st
 
 func (r *siteRecord) countAnswer(site *evidence.SiteResult, now time.Time) {
 	hasReplied := site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable
-	if r.pending.answerCount++; !hasReplied || r.isUnavailable || site.Reason == evidence.ReasonPaused {
+	r.pending.answerCount++
+	if !hasReplied || r.isUnavailable || site.Reason == evidence.ReasonPaused {
 		r.pending.unheardCount++
 	}
 	if hasReplied || site.Reason == evidence.ReasonOffline {
@@ -132,7 +133,8 @@ func (h *History) RecordView(sites []client.SiteStatus, now time.Time) {
 		site := &sites[index]
 		recordIndex := h.getIndex(site.Name)
 		record := &h.records[recordIndex]
-		if record.isUnavailable = site.DiskFailing || site.NeedsImport; site.Online {
+		record.isUnavailable = site.DiskFailing || site.NeedsImport
+		if site.Online {
 			record.lastSeenAt = now.Unix()
 		}
 	}

@@ -20,7 +20,8 @@ func (a *Authenticator) SelectUser(session Session, user string) (Session, error
 	if !userPattern.MatchString(user) {
 		return Session{}, fmt.Errorf("%w: the header %s must be 1 to 32 of a-z0-9._-", ErrNoAccess, client.UserHeader)
 	}
-	if session.Subject += "#" + user; a.snapshot.Load().isBlocked[FoldRequester(session.Requester())] {
+	session.Subject += "#" + user
+	if a.snapshot.Load().isBlocked[FoldRequester(session.Requester())] {
 		return Session{}, fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, session.Requester())
 	}
 	return session, nil

@@ -178,7 +178,8 @@ func (d *Directory) revokeMember(name string, isRemoved bool) error {
 			departure = DepartureNeverEnrolled
 		}
 		state.revoke(member)
-		if member.Departure = departure; departure == DepartureRemoved {
+		member.Departure = departure
+		if departure == DepartureRemoved {
 			state.RevokedIDs.Add(newRemovalID(name, state.RevocationNumber))
 		}
 		return nil

@@ -67,7 +67,8 @@ func (d *Directory) recoverEnrolment(certificate *x509.Certificate) (isChanged b
 		return false, err
 	}
 	err = d.updateRegistry(func(state *registry) error {
-		if isChanged = state.lacksEnrolment(certificate); !isChanged {
+		isChanged = state.lacksEnrolment(certificate)
+		if !isChanged {
 			return nil
 		}
 		id := pki.GetEnrolmentID(certificate)
@@ -97,7 +98,8 @@ func (r *registry) lacksRenewal(certificate *x509.Certificate) bool {
 // recoverRenewal records the validity period of a verified certificate, if the registry lacks it.
 func (d *Directory) recoverRenewal(certificate *x509.Certificate) (isChanged bool, err error) {
 	err = d.updateMember(certificate.Subject.CommonName, func(state *registry, member *Member) error {
-		if isChanged = state.lacksRenewal(certificate); isChanged {
+		isChanged = state.lacksRenewal(certificate)
+		if isChanged {
 			member.IssuedAt, member.ExpiresAt = pki.GetIssueTime(certificate), certificate.NotAfter
 		}
 		return nil

@@ -64,7 +64,8 @@ func (s *server) getVersions(peer *x509.Certificate, request versionsRequest) (*
 		if s.contacts[name].filesDigest != current.filesDigest {
 			response.PendingSites = append(response.PendingSites, name)
 		}
-		if response.SiteVersions[name] = nil; time.Since(s.contacts[name].receivedAt) <= request.MaxAge {
+		response.SiteVersions[name] = nil
+		if time.Since(s.contacts[name].receivedAt) <= request.MaxAge {
 			response.SiteVersions[name] = new(s.contacts[name].newestVersion)
 		}
 	}

@@ -99,7 +99,8 @@ func findCSVLayout(head []byte, terms *mapping.Mapping) (*layout, error) {
 	}
 	best, row, offset := newEmptyLayout(terms), 0, 0
 	for line := range bytes.Lines(head) {
-		if row++; row > maxHeaderRow || best.err == nil {
+		row++
+		if row > maxHeaderRow || best.err == nil {
 			break
 		}
 		for _, separator := range ",;\t|" {

@@ -49,7 +49,8 @@ func (f *inputFiles) addSizes(paths ...string) error {
 		if err != nil {
 			return err
 		}
-		if f.totalByteCount += info.Size(); f.totalByteCount > MaxExportSize {
+		f.totalByteCount += info.Size()
+		if f.totalByteCount > MaxExportSize {
 			return ErrExportTooLarge
 		}
 	}

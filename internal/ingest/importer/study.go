@@ -185,7 +185,8 @@ func (s *study) newPatientHandler(table *studyTable) (func(studyRow) error, erro
 		}
 		if s.hasSurvival {
 			cells := convertSurvival(row.getField(positions[0]), row.getField(positions[1]))
-			if patient.cells = append(patient.cells, cells...); cells == nil && hasDeceasedStatus(row.getField(positions[0])) {
+			patient.cells = append(patient.cells, cells...)
+			if cells == nil && hasDeceasedStatus(row.getField(positions[0])) {
 				s.result.addNote(row.getLocation(), "the patient has died, but OS_MONTHS is missing, so the death counts for no endpoint")
 			}
 		}

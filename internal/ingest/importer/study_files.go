@@ -90,7 +90,8 @@ func (s *study) listFiles(directory *studyDirectory) (files []studyFile, err err
 		// The meta files are authoritative. Without them, the conventional name must be unique.
 		names := listValues(directory.namesByDataType, kind.dataTypes...)
 		if len(names) == 0 {
-			if names = listValues(directory.namesByStem, kind.stems...); len(names) > 1 {
+			names = listValues(directory.namesByStem, kind.stems...)
+			if len(names) > 1 {
 				return nil, fmt.Errorf("%s hold the same kind of data; remove all but one", strings.Join(names, " and "))
 			}
 		}

@@ -164,7 +164,8 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 
 func (t *courseTable) countValues(row *tableRow, fields *record) {
 	usage := &t.result.ColumnUsage
-	if usage.RowCount++; fields[columnSetting] != "" {
+	usage.RowCount++
+	if fields[columnSetting] != "" {
 		usage.ValueCounts[mapping.ColumnNames[columnSetting]]++
 	}
 	for _, kind := range [...]int{dateNextTreatment, dateReport, dateEnd} {
@@ -262,7 +263,8 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 	t.addCellError(row, columnSetting, err)
 	row.dropIf(err != nil, "the setting is unresolved, so the course can be adjuvant")
 	row.isAdjuvant = setting == mapping.Adjuvant || therapy != nil && therapy.isAdjuvant || regimen != nil && regimen.isAdjuvant
-	if row.drugs = cmp.Or(regimen, therapy); row.drugs == nil {
+	row.drugs = cmp.Or(regimen, therapy)
+	if row.drugs == nil {
 		if statesUnknownDrug(fields[columnTherapy]) || statesUnknownDrug(fields[columnRegimen]) {
 			row.drugs = unnamedDrugs
 			row.dropIf(true, "the drug is stated to be unknown; it counts for no therapy, but ends the previous course")
@@ -272,7 +274,8 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 	}
 	outcome, _ := t.parseOutcome(fields[columnOutcome]) // parseResults reports the errors
 	line, _ := t.parseLine(fields[columnLine])
-	if row.statesTreatment = therapy != nil || line > 0 || outcome != "" && outcome != mapping.NotEvaluable; therapy == nil {
+	row.statesTreatment = therapy != nil || line > 0 || outcome != "" && outcome != mapping.NotEvaluable
+	if therapy == nil {
 		product := fields[columnRegimen]
 		if row.statesTreatment && len(regimen.drugs) == 1 {
 			product = ""
@@ -393,7 +396,8 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 	hasUnreadTarget := cohort.HasUnreadTarget(t.terms.Definition, therapyMask, findings.unreadGenes)
 	if row.dropReason == "" && (hasUnreadTarget || findings.unknownSymbols != nil) {
 		t.result.DefinitionDependentRowCount++
-		if t.result.DependentTerms.AddUnknownSymbols(findings.unknownSymbols); hasUnreadTarget {
+		t.result.DependentTerms.AddUnknownSymbols(findings.unknownSymbols)
+		if hasUnreadTarget {
 			t.result.DependentTerms.AddUnknownSymbols(findings.deferredSymbols)
 			t.result.DependentTerms.AddDroppedCourse(t.terms.Definition, course, findings.unreadGenes)
 		}

@@ -81,7 +81,8 @@ func (d *dateReader) newCell(text string) *dateCell {
 	normalized = convertDateSerial(normalized, false)
 	cell.dayFirst, cell.monthFirst = timeline.ParseDate(normalized, timeline.DayFirst), timeline.ParseDate(normalized, timeline.MonthFirst)
 	cell.yearFirst = cell.dayFirst
-	if cell.hasShortYear = shortYearPattern.MatchString(normalized); cell.hasShortYear || cell.dayFirst != cell.monthFirst {
+	cell.hasShortYear = shortYearPattern.MatchString(normalized)
+	if cell.hasShortYear || cell.dayFirst != cell.monthFirst {
 		cell.yearFirst = timeline.ParseDate(normalized, timeline.YearFirst)
 	}
 	d.hasShortYears = d.hasShortYears || cell.hasShortYear
@@ -213,7 +214,8 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 	resolved := datedRow{tableRow: row}
 	var dates [dateCount]timeline.Date
 	if cell := row.dates[dateBirth]; cell != nil {
-		if dates[dateBirth], _ = t.dates.getDate(cell); t.result.today.IsBefore(dates[dateBirth]) {
+		dates[dateBirth], _ = t.dates.getDate(cell)
+		if t.result.today.IsBefore(dates[dateBirth]) {
 			dates[dateBirth] = timeline.Date{} // a two-digit year in the wrong century
 		}
 	}

@@ -75,7 +75,8 @@ func (t *courseTable) linkPatientRows() (firstIndexes, nextIndexes []int32) {
 	lastIndexes := make(map[string]int32, len(t.rows)/2)
 	for index := range t.rows {
 		id := t.rows[index].course.PatientID
-		if nextIndexes[index] = -1; id == "" {
+		nextIndexes[index] = -1
+		if id == "" {
 			continue
 		}
 		if last, exists := lastIndexes[id]; exists {

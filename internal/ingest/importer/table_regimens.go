@@ -33,7 +33,8 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 	regimenIndexes, rowsByRegimen := timeline.ListRegimenIndexes(regimens, len(administrations)), make([][]*datedRow, len(regimens))
 	for _, row := range rows {
 		index := slices.Max(regimenIndexes[:len(row.drugs.drugs)])
-		if regimenIndexes = regimenIndexes[len(row.drugs.drugs):]; index < 0 {
+		regimenIndexes = regimenIndexes[len(row.drugs.drugs):]
+		if index < 0 {
 			row.followUp.HasUndatedTreatment = !hasNextColumn && len(rows) > 1
 			continue
 		}

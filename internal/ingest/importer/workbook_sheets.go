@@ -58,7 +58,8 @@ func selectCourseSheet(book *workbook.Workbook, terms *mapping.Mapping, result *
 		if candidate.err == nil && best.err == nil {
 			return nil, fmt.Errorf("%s and %s both have the header of a case file; put all courses on one sheet", describeSheet(best.sheet), describeSheet(candidate.sheet))
 		}
-		if layouts = append(layouts, candidate); best.err != nil && (candidate.err == nil || candidate.foundCount > best.foundCount) {
+		layouts = append(layouts, candidate)
+		if best.err != nil && (candidate.err == nil || candidate.foundCount > best.foundCount) {
 			best = candidate
 		}
 	}

@@ -152,7 +152,8 @@ func (m *Mapping) normalizeDrugValue(text string) (string, error) {
 			continue
 		}
 		entries, unknownNames := drug.ParseRegimen(item)
-		if entries = slices.DeleteFunc(entries, drug.Drug.IsSupportive); len(entries) == 0 || len(unknownNames) > 0 {
+		entries = slices.DeleteFunc(entries, drug.Drug.IsSupportive)
+		if len(entries) == 0 || len(unknownNames) > 0 {
 			return "", err
 		}
 		for _, entry := range entries {

@@ -23,7 +23,8 @@ func (m *Mapping) ResolveECOG(term Term) (ecog string, item *review.Item) {
 		return parseECOG(score), nil
 	}
 	for _, name := range term.Names {
-		if ecog = parseECOG(name); ecog != "" {
+		ecog = parseECOG(name)
+		if ecog != "" {
 			return ecog, nil
 		}
 	}

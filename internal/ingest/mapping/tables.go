@@ -65,7 +65,8 @@ func scanFile(text []byte) (_ scannedFile, rest []byte, err error) {
 		isExtracted := addEntry(path, value)
 		if value.Kind == unstable.InlineTable && len(path) == 1 {
 			for entries := value.Children(); entries.Next(); {
-				if isExtracted = addEntry(appendKey(slices.Clip(path), entries.Node()), entries.Node().Value()); !isExtracted {
+				isExtracted = addEntry(appendKey(slices.Clip(path), entries.Node()), entries.Node().Value())
+				if !isExtracted {
 					break
 				}
 			}

@@ -120,11 +120,13 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		b.birth = birth
 	}
 	b.Death = toRange(b.cleanDate(person.deathDate))
-	if b.IsDeceased = person.isDeceased || b.Death.IsKnown; person.deathDate != "" && !b.Death.IsKnown {
+	b.IsDeceased = person.isDeceased || b.Death.IsKnown
+	if person.deathDate != "" && !b.Death.IsKnown {
 		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
 	}
 	slices.SortFunc(source.records, func(first, second *record) int { return strings.Compare(first.key, second.key) })
-	if b.addReferenceTargets(source.records); b.Exclusion != "" {
+	b.addReferenceTargets(source.records)
+	if b.Exclusion != "" {
 		return &Chart{PatientID: patientID, Exclusion: b.Exclusion}
 	}
 	var kindCounts [kindSkipped + 1]int
@@ -169,7 +171,8 @@ func (b *chartBuilder) addReferenceTargets(records []*record) {
 	for _, item := range records {
 		switch read := item.content.Value(); {
 		case read.kind == kindCancer:
-			if diagnoses[read.term] = true; len(diagnoses) > maxDiagnosisCount {
+			diagnoses[read.term] = true
+			if len(diagnoses) > maxDiagnosisCount {
 				b.Exclusion = fmt.Sprintf("the count of distinct cancer diagnoses exceeds the limit of %d", maxDiagnosisCount)
 				return
 			}

@@ -117,7 +117,8 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 		})
 	}
 	for index := range documents {
-		if isDecoded[index/decodeChunkSize].Wait(); errs[index] != nil {
+		isDecoded[index/decodeChunkSize].Wait()
+		if errs[index] != nil {
 			return index, errs[index]
 		}
 		for _, item := range entries[index] {
@@ -131,7 +132,8 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 
 func (c *Collector) addEntry(item entry) error {
 	isOther := item.resourceType == "" && item.manifest == nil
-	if c.hasResource, c.hasOtherDocument = c.hasResource || item.resourceType != "", c.hasOtherDocument || isOther; c.hasResource && c.hasOtherDocument {
+	c.hasResource, c.hasOtherDocument = c.hasResource || item.resourceType != "", c.hasOtherDocument || isOther
+	if c.hasResource && c.hasOtherDocument {
 		return errNotAResource
 	}
 	c.inventory.addEntry(item)
@@ -279,7 +281,8 @@ func (c *Collector) TakeExport() (*Export, error) {
 	export.Charts = func(yield func(*Chart) bool) {
 		for _, id := range slices.Sorted(maps.Keys(sources)) {
 			chart := c.buildChart(id, sources[id])
-			if delete(sources, id); !yield(chart) {
+			delete(sources, id)
+			if !yield(chart) {
 				return
 			}
 		}

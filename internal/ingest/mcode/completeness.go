@@ -118,7 +118,8 @@ func (i *inventory) addEntry(item entry) {
 func (i *inventory) checkPages() error {
 	matchCounts, searchCounts := map[int]int{}, map[int]int{} // by total
 	for _, page := range i.partialPages {
-		if matchCounts[page.total] += page.matchCount; !page.hasNext {
+		matchCounts[page.total] += page.matchCount
+		if !page.hasNext {
 			searchCounts[page.total]++
 		}
 	}

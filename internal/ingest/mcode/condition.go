@@ -170,7 +170,8 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	read.kind, read.condition.spreadState = kind, named.spreadState
 	read.isCancerRelated = kind != kindNone || named.mentionsCancer || slices.ContainsFunc(codes, neoplasmCodePattern.MatchString) ||
 		c.tokenizeTexts(reasonLexicon, diagnosis.Names...).hasRole(cancerReasonRoles...)
-	if codes = slices.DeleteFunc(codes, func(code string) bool { return !secondaryCodePattern.MatchString(code) }); len(codes) > 0 {
+	codes = slices.DeleteFunc(codes, func(code string) bool { return !secondaryCodePattern.MatchString(code) })
+	if len(codes) > 0 {
 		isDistant := slices.ContainsFunc(codes, func(code string) bool { return !strings.HasPrefix(code, "C77") })
 		read.condition.spreadState = spreadState{isSpread: true, isDistant: isDistant, isInOrgan: slices.ContainsFunc(codes, organCodePattern.MatchString)}
 	} else if isDecided && kind == kindSpread {

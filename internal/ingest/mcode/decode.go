@@ -47,7 +47,8 @@ var fastOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErr
 // unmarshal overwrites e. Elements of the same name have other types in other resources. After such a
 // mismatch it decodes the remaining elements and returns the error, which matters only in a type that a chart uses.
 func (e *envelope) unmarshal(document []byte) error {
-	if *e = (envelope{}); jsonv2.Unmarshal(document, e, fastOptions) == nil {
+	*e = (envelope{})
+	if jsonv2.Unmarshal(document, e, fastOptions) == nil {
 		return nil
 	}
 	*e = envelope{}
@@ -151,7 +152,8 @@ func checkUnusedResourceType(name string) error {
 }
 
 func (c *Collector) appendBundleEntries(entries []entry, document []byte, parent bundleContext) ([]entry, error) {
-	if parent.depth++; parent.depth > maxBundleDepth {
+	parent.depth++
+	if parent.depth > maxBundleDepth {
 		return nil, fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
 	}
 	var bundle struct {

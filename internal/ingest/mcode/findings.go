@@ -116,14 +116,16 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		})
 	}
 	named, _, exclusion := b.resolveTargets(item, read)
-	if next.Cancers = b.selectCancers(named, next.Date); next.isGermline {
+	next.Cancers = b.selectCancers(named, next.Date)
+	if next.isGermline {
 		next.Cancers, exclusion = b.Cancers, ""
 	} else if len(next.Cancers) == 0 {
 		exclusion = reasonBeforeDiagnosis
 	} else if tissue == tissueOther {
 		exclusion = cmp.Or(exclusion, reasonOtherTissue)
 	}
-	if exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion); exclusion != "" {
+	exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion)
+	if exclusion != "" {
 		var genes []string
 		// The onset on a problem list can be that of a relapse, so the alteration can still be this cancer's.
 		for pair := range slices.Chunk((read.result.biomarkers + read.result.panelVariants).listItems(), 2) {
@@ -160,7 +162,8 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 			next.isMarkerResult, next.isEquivocalStain = read.kind == kindMarkerTest && index < 2, read.result.isEquivocalStain && next.hasNoFinding && pair[0] == "ERBB2"
 			// Sequencing is the standard test of the genome-wide markers.
 			next.isSequencing = read.result.isSequencing && pair[0] != "MSI" && pair[0] != "TMB"
-			if b.findings = append(b.findings, next); !next.hasNoFinding {
+			b.findings = append(b.findings, next)
+			if !next.hasNoFinding {
 				genes = append(genes, pair[0])
 			}
 		}

@@ -194,10 +194,12 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	dose.IsForCancer = !hasSymptom && (len(named) > 0 || read.hasCancerReason || read.isCancerRelated) || dose.IsAdjuvant || dose.HasNoResponse
 	dose.IsForSymptom = hasSymptom && len(named) == 0
 	b.setPeriod(&dose, item.dates.Value())
-	if dose.Cancers = b.selectCancers(named, dose.Date); len(dose.Cancers) == 0 {
+	dose.Cancers = b.selectCancers(named, dose.Date)
+	if len(dose.Cancers) == 0 {
 		exclusion = cmp.Or(exclusion, reasonBeforeDiagnosis)
 	}
-	if exclusion = cmp.Or(read.exclusion, exclusion); exclusion != "" {
+	exclusion = cmp.Or(read.exclusion, exclusion)
+	if exclusion != "" {
 		b.ExcludedDoses = append(b.ExcludedDoses, Note{Key: item.key, Reason: exclusion})
 		return
 	}
@@ -215,10 +217,12 @@ func (b *chartBuilder) setPeriod(dose *Dose, stated dates) {
 	if dose.Kind == Ordered {
 		stated.start = cmp.Or(b.cleanDate(stated.start), stated.recorded, stated.start)
 	}
-	if dose.Date = b.cleanDate(stated.start); dose.Date != stated.start {
+	dose.Date = b.cleanDate(stated.start)
+	if dose.Date != stated.start {
 		b.Notes = append(b.Notes, Note{Key: dose.Key, Reason: reasonPlaceholderDate})
 	}
-	if dose.Start = toRange(dose.Date); !dose.Start.IsKnown && recorded.IsKnown {
+	dose.Start = toRange(dose.Date)
+	if !dose.Start.IsKnown && recorded.IsKnown {
 		dose.Start = timeline.Date{Last: recorded.Last, IsKnown: true}
 	}
 	if dose.End.IsBefore(dose.Start) {

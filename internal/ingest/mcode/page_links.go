@@ -61,7 +61,8 @@ func identifySearch(pageURL string) string {
 func lacksFirstPage(pages []*searchPage) bool {
 	isLinked, hasFirstPage := map[string]bool{}, map[string]bool{}
 	for _, page := range pages {
-		if isLinked[page.nextURL] = true; !page.isLater {
+		isLinked[page.nextURL] = true
+		if !page.isLater {
 			hasFirstPage[identifySearch(page.selfURL)] = true
 		}
 	}

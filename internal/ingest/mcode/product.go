@@ -92,7 +92,8 @@ func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients stri
 	for _, part := range decodeList[ingredient](json.RawMessage(encodedIngredients)) {
 		term := part.ItemCodeableConcept.toTerm()
 		term.Names = appendName(term.Names, part.ItemReference.Display)
-		if term = c.addReferencedProduct(term, part.ItemReference.Reference); len(term.Codes)+len(term.Names) == 0 {
+		term = c.addReferencedProduct(term, part.ItemReference.Reference)
+		if len(term.Codes)+len(term.Names) == 0 {
 			continue
 		}
 		resolved := c.resolveMedication(term)

@@ -184,7 +184,8 @@ var semanticTag = lazyregexp.New(` \((disorder|finding|qualifier value|morpholog
 
 // appendName appends name without its semantic tag, unless it is empty.
 func appendName(names []string, name string) []string {
-	if name = strings.TrimSpace(name); strings.HasSuffix(name, ")") {
+	name = strings.TrimSpace(name)
+	if strings.HasSuffix(name, ")") {
 		name = semanticTag.ReplaceAllString(name, "")
 	}
 	if name == "" {

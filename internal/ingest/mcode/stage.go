@@ -147,7 +147,8 @@ func (b *chartBuilder) resolveSpreads() {
 			b.Notes = append(b.Notes, Note{Key: item.key, Reason: "a final or corrected M0 replaces the M category", Cancers: item.cancers})
 			continue
 		}
-		if kept = append(kept, item); item.isUnclear {
+		kept = append(kept, item)
+		if item.isUnclear {
 			b.Notes = append(b.Notes, Note{Key: item.key, Reason: reasonUnclearSpread, Cancers: item.cancers})
 		}
 	}
@@ -190,7 +191,8 @@ func (c *Collector) readConditionStage(read *content, entries []stageSummary) {
 	if len(pathologicStages) > 0 && !slices.Contains(stages, metastaticStage) {
 		stages = pathologicStages
 	}
-	if stages = slices.Compact(stages); len(stages) > 1 {
+	stages = slices.Compact(stages)
+	if len(stages) > 1 {
 		read.note = reasonContradictoryStages
 	} else if len(stages) == 1 {
 		read.stage, read.note = stages[0], ""

@@ -199,7 +199,8 @@ type resultVersion struct {
 func (b *chartBuilder) addResultVersion(item *finding, read *content) {
 	test := testIdentity{code: read.result.testCode, name: read.result.name, assay: read.result.assay}
 	if test.code == "" {
-		if test.variants = read.result.emptyResults; test.variants == "" {
+		test.variants = read.result.emptyResults
+		if test.variants == "" {
 			return
 		}
 	}

@@ -266,7 +266,8 @@ func (r *variantReader) listDescribedVariants() (variants []profile.Biomarker) {
 	case hasCount && count == 1 && r.classes.hasRole("loss", "deletion"):
 		class = "single copy loss"
 	case len(r.genes) == 2 && (class == "fusion" || r.classes.hasRole("inversion") || isUntypedPair):
-		if variants = r.parseStatement("", r.genes[0]+"::"+r.genes[1]).findings; len(variants) > 0 {
+		variants = r.parseStatement("", r.genes[0]+"::"+r.genes[1]).findings
+		if len(variants) > 0 {
 			return variants
 		}
 		class = "fusion"

@@ -280,7 +280,8 @@ func deriveWithBound(administrations []Administration, assessments []Assessment,
 		regimen.followsProgression = len(lineEpisodes) > 0 && slices.ContainsFunc(assessments, func(a Assessment) bool {
 			return a.IsProgression && bound.getDelay(lineEpisodes[0].Start, a.Date) > 0 && bound.getDelay(a.Date, regimen.Start) >= 0
 		})
-		if regimen.transition = classifyTransition(lineEpisodes, regimen, bound); regimen.transition == newLine {
+		regimen.transition = classifyTransition(lineEpisodes, regimen, bound)
+		if regimen.transition == newLine {
 			lineEpisodes, isLineCounted = nil, false
 		}
 		if !isLineCounted && !regimen.IsAdjuvant {

@@ -77,7 +77,8 @@ func (d *Definition) NormalizeTherapy(text string) (string, error) {
 		return name, nil
 	}
 	suggestions, _ := d.ParsePriorTherapy(text)
-	if suggestions = slices.DeleteFunc(suggestions, func(name string) bool { return d.findTherapy(name) == "" }); len(suggestions) == 0 {
+	suggestions = slices.DeleteFunc(suggestions, func(name string) bool { return d.findTherapy(name) == "" })
+	if len(suggestions) == 0 {
 		suggestions = d.suggestTherapies(text)
 	}
 	return "", profile.NewFieldError("therapy", suggestions, "%s is not one of the network's therapies", profile.QuoteTerm(text))
@@ -96,7 +97,8 @@ func (d *Definition) GetOriginalName(name string) string {
 func (d *Definition) findTherapy(text string) string {
 	index := slices.IndexFunc(d.Therapies, func(t eligibility.Therapy) bool { return t.Name == text })
 	if index < 0 {
-		if index = slices.IndexFunc(d.Therapies, func(t eligibility.Therapy) bool { return t.HasName(text) }); index < 0 {
+		index = slices.IndexFunc(d.Therapies, func(t eligibility.Therapy) bool { return t.HasName(text) })
+		if index < 0 {
 			return ""
 		}
 	}

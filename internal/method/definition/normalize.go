@@ -218,7 +218,8 @@ func collectQueryFindings(field string, texts []notation.ParsedFindings) (findin
 			err.Field = fmt.Sprintf("%s[%d].%s", field, index, err.Field)
 			return nil, err
 		}
-		if findings = append(findings, parsed.Findings...); len(findings) > profile.MaxBiomarkerCount+profile.MaxContextCount {
+		findings = append(findings, parsed.Findings...)
+		if len(findings) > profile.MaxBiomarkerCount+profile.MaxContextCount {
 			return nil, newContextLimitError(findings)
 		}
 	}

@@ -50,7 +50,8 @@ func (q *Query) Decode(body []byte, chunks [][]byte, readDecision DecisionReader
 		return nil, nil, err
 	}
 	q.SiteTable = NewSiteTable(q.Sites)
-	if answerJSON = q.RenderAnswer(renderer); xxhash.Sum64(answerJSON) != binary.BigEndian.Uint64(checksum) {
+	answerJSON = q.RenderAnswer(renderer)
+	if xxhash.Sum64(answerJSON) != binary.BigEndian.Uint64(checksum) {
 		return nil, nil, fmt.Errorf("answer %q does not match its stored checksum", q.QueryID)
 	}
 	return renderer, answerJSON, nil
@@ -136,7 +137,8 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 			return fmt.Errorf("site index %d, state %d or reason %d is out of range", site.index, site.state, site.reason)
 		}
 		result := &sites[site.index]
-		if result.State, result.Reason = evidence.State(site.state), evidence.Reason(site.reason); result.IsWithheld() {
+		result.State, result.Reason = evidence.State(site.state), evidence.Reason(site.reason)
+		if result.IsWithheld() {
 			result.WithheldBound = int32(site.bound)
 		} else {
 			result.Bound = max(result.Bound, int32(site.bound))

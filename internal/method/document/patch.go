@@ -33,7 +33,8 @@ func (q *Query) appendPatch(buffer, base []byte, sites []evidence.SiteResult) (p
 				continue
 			}
 			err := q.readStoredPacket(&reader, &evidence.Packet{})
-			if base, dropped = reader.ReadRest(), append(dropped, index); err != nil || reader.Finish() != nil {
+			base, dropped = reader.ReadRest(), append(dropped, index)
+			if err != nil || reader.Finish() != nil {
 				return nil, false
 			}
 		}

@@ -39,7 +39,8 @@ func (q *Query) setWithheldBounds(entries []withheldEntry) error {
 	var boundSum, patientCount int64
 	for index := range q.Sites {
 		site := &q.Sites[index]
-		if patientCount += int64(site.Packet.PatientCount); !site.IsWithheld() {
+		patientCount += int64(site.Packet.PatientCount)
+		if !site.IsWithheld() {
 			continue
 		}
 		if !q.hasVersion4Layout() || len(entries) == 0 || entries[0].Site != site.Name {

@@ -63,7 +63,8 @@ func SplitRegimen(text string) []string {
 		items = append(items, strings.Join(strings.Fields(strings.Join(parts[:partCount], "/")), " "))
 		parts = parts[partCount:]
 	}
-	if text = strings.TrimSpace(text); items == nil && text != "" {
+	text = strings.TrimSpace(text)
+	if items == nil && text != "" {
 		return []string{text}
 	}
 	return items

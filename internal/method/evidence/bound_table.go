@@ -52,7 +52,8 @@ func buildBoundTable(entries []uint64, seed uint64) boundTable {
 	slices.Reverse(entries)
 	entries = slices.CompactFunc(entries, func(a, b uint64) bool { return a^b <= stepCodeMask })
 	for attempt := 1; !t.assignCells(entries); attempt++ {
-		if t.seed = mixBits(t.seed + 1); attempt%4 == 0 {
+		t.seed = mixBits(t.seed + 1)
+		if attempt%4 == 0 {
 			t.segmentCount++
 		}
 	}
@@ -121,15 +122,18 @@ func (t *boundTable) assignCells(entries []uint64) bool {
 	for start := range cellCount {
 		for stack = append(stack, start); len(stack) > 0; {
 			cell := stack[len(stack)-1]
-			if stack = stack[:len(stack)-1]; degrees[cell] != 1 {
+			stack = stack[:len(stack)-1]
+			if degrees[cell] != 1 {
 				continue
 			}
 			order = append(order, cell)
 			indexes, _ := t.locateCells(entryXORs[cell])
 			for _, index := range indexes {
-				if degrees[index]--; uint32(index) != cell {
+				degrees[index]--
+				if uint32(index) != cell {
 					// The scan reaches the later cells by itself.
-					if entryXORs[index] ^= entryXORs[cell]; degrees[index] == 1 && uint32(index) < start {
+					entryXORs[index] ^= entryXORs[cell]
+					if degrees[index] == 1 && uint32(index) < start {
 						stack = append(stack, uint32(index))
 					}
 				}

@@ -57,7 +57,8 @@ func (b *TableBuilder) NewVisitor() func(p profile.Profile, patientCount int) {
 	refinementDigests := map[[2]string]selectorDigest{}
 	return func(p profile.Profile, patientCount int) {
 		if !slices.Equal(p.Biomarkers, biomarkers) {
-			if biomarkers, selectors, flag = append(biomarkers[:0], p.Biomarkers...), selectors[:0], 0; isOmissible(&p, b.PriorityGenes) {
+			biomarkers, selectors, flag = append(biomarkers[:0], p.Biomarkers...), selectors[:0], 0
+			if isOmissible(&p, b.PriorityGenes) {
 				flag = omissibleFlag
 			}
 		}

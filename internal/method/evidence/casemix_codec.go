@@ -110,7 +110,8 @@ func appendPacked(buffer []byte, values []uint32, width uint) []byte {
 	var bitCount uint
 	for _, value := range values {
 		pending |= uint64(value) << (bitCount & 31)
-		if bitCount += width; bitCount >= 32 {
+		bitCount += width
+		if bitCount >= 32 {
 			buffer, pending, bitCount = binary.LittleEndian.AppendUint32(buffer, uint32(pending)), pending>>32, bitCount-32
 		}
 	}

@@ -72,7 +72,8 @@ func (c *PacketCache) useProfile(inputs *answer.Inputs) *cachedProfile {
 		cached = &cachedProfile{}
 		c.profiles.Add(key, cached)
 	}
-	if cached.useCount++; cached.useCount >= minCachedUseCount && len(cached.packets) != len(inputs.Sites) {
+	cached.useCount++
+	if cached.useCount >= minCachedUseCount && len(cached.packets) != len(inputs.Sites) {
 		cached.packets = make([]cachedPacket, len(inputs.Sites))
 	}
 	return cached

@@ -31,7 +31,8 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 	resolved.Sites = slices.Clone(inputs.Sites)
 	isVisited := make([]bool, len(inputs.Sites))
 	for _, index := range order {
-		if isVisited[index] = true; resolved.Sites[index].Reason == evidence.ReasonDuplicate {
+		isVisited[index] = true
+		if resolved.Sites[index].Reason == evidence.ReasonDuplicate {
 			continue
 		}
 		for _, other := range duplicatesBySite[index] {

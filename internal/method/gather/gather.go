@@ -98,7 +98,8 @@ func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
 	if site.State == evidence.Included {
 		g.fits = answer.FitCache{Rules: g.fits.Rules}
 	}
-	if site.Reply, site.CanReply, g.decision = *reply, reply.Reason == evidence.ReasonLate, nil; site.CanReply {
+	site.Reply, site.CanReply, g.decision = *reply, reply.Reason == evidence.ReasonLate, nil
+	if site.CanReply {
 		g.pendingCount++
 	}
 }
@@ -146,7 +147,8 @@ func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
 	if !isExpired && answer.IsSiteCoveragePending(g.decided) {
 		return nil
 	}
-	if pending = answer.DecidePendingCoverage(g.decided); !isExpired && pending != nil {
+	pending = answer.DecidePendingCoverage(g.decided)
+	if !isExpired && pending != nil {
 		return pending
 	}
 	g.decision = g.fits.Decide(g.decided)

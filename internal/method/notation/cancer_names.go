@@ -53,7 +53,8 @@ func buildCancerNames(v *vocabulary.Vocabulary) vocabulary.CancerNames {
 	}
 	for _, derive := range [...]func(*vocabulary.Vocabulary, map[string][]string) map[string][]string{deriveSynonyms, deriveSubtypeNames} {
 		for key, codes := range derive(v, names.ByKey) {
-			if slices.Sort(codes); names.ByKey[key] == nil {
+			slices.Sort(codes)
+			if names.ByKey[key] == nil {
 				names.ByKey[key] = slices.Compact(codes)
 			}
 		}
@@ -180,7 +181,8 @@ func findAbbreviatedName(v *vocabulary.Vocabulary, text string) []string {
 	if !hasParenthesis || strings.ContainsAny(abbreviation+rest, "()") {
 		return nil
 	}
-	if name += rest; len(abbreviation) > 3 && strings.HasPrefix(strings.ToLower(name), "metastatic") && v.Lineage(abbreviation) == nil { // MCRC
+	name += rest
+	if len(abbreviation) > 3 && strings.HasPrefix(strings.ToLower(name), "metastatic") && v.Lineage(abbreviation) == nil { // MCRC
 		abbreviation = strings.TrimPrefix(abbreviation, "M")
 	}
 	outer, inner := findCancerTypes(v, strings.TrimSpace(name)), findCancerTypes(v, strings.TrimSpace(abbreviation))
@@ -208,7 +210,8 @@ func canAbbreviateCarcinoma(v *vocabulary.Vocabulary, abbreviation, name string)
 	name = strings.ToUpper(name)
 	for _, letter := range abbreviation {
 		var hasLetter bool
-		if _, name, hasLetter = strings.Cut(name, string(letter)); !hasLetter {
+		_, name, hasLetter = strings.Cut(name, string(letter))
+		if !hasLetter {
 			return false
 		}
 	}
@@ -256,7 +259,8 @@ func suggestCancerTypes(v *vocabulary.Vocabulary, text string) (codes []string) 
 		}
 	}
 	slices.Sort(codes)
-	if codes = slices.Compact(codes); slices.ContainsFunc(codes, func(code string) bool { return v.GetTissue(code) != v.GetTissue(codes[0]) }) ||
+	codes = slices.Compact(codes)
+	if slices.ContainsFunc(codes, func(code string) bool { return v.GetTissue(code) != v.GetTissue(codes[0]) }) ||
 		slices.ContainsFunc(words, func(word string) bool { return strings.HasPrefix(word, "met") || word == "secondary" || word == "node" }) {
 		return nil
 	}

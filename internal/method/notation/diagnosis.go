@@ -127,7 +127,8 @@ func cutStage(text string) (name, stage string) {
 	for _, pattern := range [...]*lazyregexp.Regexp{namedStagePattern, tnmPattern, emptyParenthesisPattern} {
 		name = pattern.ReplaceAllString(name, " ")
 	}
-	if name = strings.Trim(strings.Join(strings.Fields(name), " "), " ,;"); name == "" {
+	name = strings.Trim(strings.Join(strings.Fields(name), " "), " ,;")
+	if name == "" {
 		return text, ""
 	}
 	if start := namedStagePattern.FindStringIndex(text); start != nil && strings.HasSuffix(text[:start[0]], " - ") { // "NSCLC - stage IV"

@@ -130,7 +130,8 @@ func listsSeveralKinds(words []token) bool {
 		if firstKind != nil && kind != nil && !slices.Equal(firstKind, kind) {
 			return true
 		}
-		if start = end + 1; firstKind == nil {
+		start = end + 1
+		if firstKind == nil {
 			firstKind = kind
 		}
 	}

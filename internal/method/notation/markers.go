@@ -103,7 +103,8 @@ func interpretPDL1Score(tokens []token) (reading, *profile.FieldError) {
 	result, isCombinedScore := "", containsValue(tokens, labelToken, "cps")
 	if number := numbers[0]; len(numbers) == 1 && number.lower <= 100 && !containsValue(tokens, labelToken, "ic", "measure") &&
 		(number.value == "%" || number.value == "" && (isCombinedScore || containsValue(tokens, labelToken, "tps") && !isFraction(number))) {
-		if result = compareScore(number, 1, "negative", "positive"); number.lower >= 50 && !isCombinedScore {
+		result = compareScore(number, 1, "negative", "positive")
+		if number.lower >= 50 && !isCombinedScore {
 			result = "high"
 		}
 	}

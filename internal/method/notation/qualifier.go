@@ -41,7 +41,8 @@ func extendLimitedTest(tokens []token) []token {
 	}
 	var extended []token
 	for position, next := range tokens {
-		if extended = append(extended, next); isNegated(tokens[position:position+1]) && !next.isImplied {
+		extended = append(extended, next)
+		if isNegated(tokens[position:position+1]) && !next.isImplied {
 			extended = append(extended, token{kind: qualifierToken, value: "limited"})
 		}
 	}

@@ -49,7 +49,8 @@ func (s *statement) isOnlyStained(finding profile.Biomarker) (hasStain bool) {
 		}
 		hasDNATest := containsValue(tokens, labelToken, "sequencing", "pcr", "fraction", "ish", "copies", "ratio", "cnv") || containsKind(tokens, dnaToken)
 		hasTwoResults := finding.Variant == "amp" && (finding.Gene == "ERBB2" || !containsValue(tokens, labelToken, "ihc")) // "IHC 2+, amplified"
-		if hasStain = isStained(tokens) && !hasDNATest && !hasTwoResults; !hasStain {
+		hasStain = isStained(tokens) && !hasDNATest && !hasTwoResults
+		if !hasStain {
 			return false
 		}
 	}

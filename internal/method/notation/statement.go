@@ -277,7 +277,8 @@ func checkSegments(segments []clause) *profile.FieldError {
 		if gene != "" && segment.joiner == "comma" && isDescribedTwice(segment) {
 			return newScopeError(segment.gene)
 		}
-		if gene = cmp.Or(segment.gene, gene); index == 0 || segment.gene != "" || gene == "" {
+		gene = cmp.Or(segment.gene, gene)
+		if index == 0 || segment.gene != "" || gene == "" {
 			continue
 		}
 		previous := segments[index-1].listTokens()
@@ -621,7 +622,8 @@ func (r *statementReading) addClause(text string, index int) *profile.FieldError
 		_, err := newConflictError(next.gene)
 		return err
 	}
-	if next.isAlteration = finding.IsAlteration(); len(r.findings) > 0 && next.isAlteration && isAlternative(r.clauses[index-1], *next, finding) {
+	next.isAlteration = finding.IsAlteration()
+	if len(r.findings) > 0 && next.isAlteration && isAlternative(r.clauses[index-1], *next, finding) {
 		family := profile.Biomarker{Gene: profile.FamilyByGene[finding.Gene], Variant: finding.Variant}
 		if previous := r.findings[len(r.findings)-1]; previous.Gene == finding.Gene || previous.Variant != finding.Variant || !previous.Matches(family) {
 			return profile.NewFieldError("variant", nil, "%s gives alternatives; state the finding that the tumor has", profile.QuoteTerm(text))

@@ -65,7 +65,8 @@ func cutStatement(text string) (current *statement, rest string) {
 		}
 	}
 	line := strings.TrimSpace(strings.ReplaceAll(text[:end], "\n", " "))
-	if current.hasListMarker = startsWithListMarker(line); strings.HasSuffix(line, ".") {
+	current.hasListMarker = startsWithListMarker(line)
+	if strings.HasSuffix(line, ".") {
 		current.terminator = '.'
 	}
 	if number := strings.TrimLeft(line, Digits); len(line)-len(number) <= 2 && (strings.HasPrefix(number, ". ") || strings.HasPrefix(number, ") ")) {
@@ -74,7 +75,8 @@ func cutStatement(text string) (current *statement, rest string) {
 		line, rest = "", "*"+rest // the period of a list marker
 	}
 	current.text, current.hasDash = strings.TrimLeft(line, "-*> "), strings.HasPrefix(line, "-")
-	if current.hasSign = line == "-"+current.text; line == "-" { // a dash alone can be the result of the item before it
+	current.hasSign = line == "-"+current.text
+	if line == "-" { // a dash alone can be the result of the item before it
 		current.text, current.hasListMarker = line, false
 	}
 	return current, rest

@@ -73,7 +73,8 @@ func parseText(v *vocabulary.Vocabulary, text string, isKnownGene func(string) b
 	p := &textParser{vocabulary: v, isKnownGene: isKnownGene, text: foldCharacters(markEmptyCells(v, text))}
 	for rest, isRead, cellIndex := p.text, true, 0; rest != "" && isRead; cellIndex++ {
 		var cell string
-		if cell, rest, _ = strings.Cut(rest, CellSeparator); rest != "" {
+		cell, rest, _ = strings.Cut(rest, CellSeparator)
+		if rest != "" {
 			cell = strings.TrimRight(cell, " \n") + ";"
 		}
 		firstIndex := len(p.statements)
@@ -221,7 +222,8 @@ func (p *textParser) parseCell(text string) (isRead bool) {
 		}
 		var current *statement
 		// Punctuation alone is no statement, and does not end the scope of the previous one.
-		if current, rest = cutStatement(rest); strings.Trim(current.text, `)]"'. `) != "" {
+		current, rest = cutStatement(rest)
+		if strings.Trim(current.text, `)]"'. `) != "" {
 			p.parseStatement(current)
 		} else if current.terminator == '\n' && p.emptyHeading == "" && !startsWithListMarker(rest) {
 			p.scope.heading = nil // a blank line can end a section
@@ -277,7 +279,8 @@ func (p *textParser) parseStatement(current *statement) {
 		p.parseStatementWithoutGene(current, isAfterHeading)
 	}
 	p.applyRemarkScope(current)
-	if p.statements = append(p.statements, current); current.err != nil {
+	p.statements = append(p.statements, current)
+	if current.err != nil {
 		p.errorCount++
 	}
 	if current.terminator == '.' || current.terminator == '\n' {
@@ -288,7 +291,8 @@ func (p *textParser) parseStatement(current *statement) {
 // readAlone returns the meaning of text as one statement without a heading.
 func (p *textParser) readAlone(text string) *statement {
 	current := &statement{text: text}
-	if current.words, current.err = p.scanStatement(text); current.err == nil && current.namesGene() {
+	current.words, current.err = p.scanStatement(text)
+	if current.err == nil && current.namesGene() {
 		p.interpretWords(current, current.words)
 	}
 	return current
@@ -444,7 +448,8 @@ func (p *textParser) scanStatement(text string) ([]token, *profile.FieldError) {
 	v, symbol, input := p.vocabulary, "", profile.SplitBiomarker(text)
 	change, isChange := profile.ParseProteinChange(input.Variant)
 	if !strings.HasPrefix(text[len(input.Gene):], " ") && !strings.HasSuffix(text, ":") {
-		if symbol = v.FindGene(input.Gene); symbol == "" && (p.isKnownGene != nil || isChange && change.Kind != profile.AnyChange) &&
+		symbol = v.FindGene(input.Gene)
+		if symbol == "" && (p.isKnownGene != nil || isChange && change.Kind != profile.AnyChange) &&
 			canBeSymbol(v, input.Gene) && (p.isKnownGene == nil || p.isKnownGene(input.Gene)) {
 			symbol = input.Gene
 		}
@@ -471,7 +476,8 @@ func (p *textParser) parseStatementWithoutGene(current *statement, isAfterHeadin
 		if p.subject != nil && p.subject == p.statements[len(p.statements)-1] {
 			p.fieldSubject = p.subject
 		}
-		if p.subject, p.isAfterHeading = nil, true; isRead {
+		p.subject, p.isAfterHeading = nil, true
+		if isRead {
 			p.scope.enterHeading(words, true, isAfterHeading)
 			p.emptyHeading = current.text
 		} else {

@@ -105,7 +105,8 @@ func fitPackets(packets []*evidence.Packet, therapyCount int, isSingleStratum, h
 	for therapy := range f.Estimates {
 		estimate := &f.Estimates[therapy]
 		estimate.Rate, estimate.Support = standardizeRate(ownRates[therapy], ownRates[therapy]-effects[therapy], meanRate), 1
-		if estimate.UnlimitedRate = estimate.Rate; supports != nil {
+		estimate.UnlimitedRate = estimate.Rate
+		if supports != nil {
 			estimate.Support = supports[therapy]
 			estimate.limitExtrapolation(ownRates[therapy])
 		}

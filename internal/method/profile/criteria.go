@@ -97,7 +97,8 @@ func appendGeneCriteria(criteria []Biomarker, b Biomarker) []Biomarker {
 	}
 	for _, criterion := range criteria {
 		if family := FamilyByGene[criterion.Gene]; family != "" && slices.Contains(GeneFamilies[family].Variants, criterion.Variant) {
-			if criterion.Gene = family; !slices.Contains(criteria, criterion) {
+			criterion.Gene = family
+			if !slices.Contains(criteria, criterion) {
 				criteria = append(criteria, criterion)
 			}
 		}

@@ -113,7 +113,8 @@ func ParseProteinChange(text string) (change ProteinChange, ok bool) {
 	}
 	if location, found := strings.CutPrefix(text, "DEL"); found && strings.ContainsAny(location, "_-") { // older forms: delE746-A750 and delL747-P753insS
 		location, inserted, hasInsertion := strings.Cut(location, "INS")
-		if text = location + "DEL"; hasInsertion {
+		text = location + "DEL"
+		if hasInsertion {
 			text += "INS" + inserted
 		}
 	}
@@ -133,7 +134,8 @@ func ParseProteinChange(text string) (change ProteinChange, ok bool) {
 		return change, hasResidue || first == "X"
 	case rest == "FS" && !hasResidue: // older forms: YP648fs and -922fs
 		change.Kind = frameshift
-		if _, ok = parseSequence(first, false); ok {
+		_, ok = parseSequence(first, false)
+		if ok {
 			change.FirstResidue = first[:1]
 		}
 		return change, ok || first == "-"
@@ -144,7 +146,8 @@ func ParseProteinChange(text string) (change ProteinChange, ok bool) {
 		change.FirstResidue, change.LastResidue, change.End = first[:1], first[1:], start+1
 		ok = change.parseInFrameEdit(">"+rest, false)
 	case rest == "DEL" && !hasResidue: // older form: ELREA746del
-		if _, ok = parseSequence(first, false); ok {
+		_, ok = parseSequence(first, false)
+		if ok {
 			change.Kind, change.End = Deletion, start+len(first)-1
 			change.FirstResidue, change.LastResidue = first[:1], first[len(first)-1:]
 		}
@@ -214,7 +217,8 @@ func (c *ProteinChange) parseCodonEdit(text string) bool {
 	residue, stop, found := strings.Cut(text, "FS")
 	if !found {
 		kind = extension
-		if residue, stop, found = strings.Cut(text, "EXT"); !found {
+		residue, stop, found = strings.Cut(text, "EXT")
+		if !found {
 			return false
 		}
 	}

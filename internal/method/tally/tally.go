@@ -34,7 +34,8 @@ func (g *Group) addSite(bound int32, weight float64, isDuplicate bool) {
 		g.SiteCount++
 	}
 	g.HolderCount += int(min(bound, 1))
-	if g.Bound += int64(bound); bound >= evidence.UnknownBound {
+	g.Bound += int64(bound)
+	if bound >= evidence.UnknownBound {
 		g.Bound += unknownPatientCount
 	}
 	g.Weight += weight

@@ -221,7 +221,8 @@ func parseAliasRows(rows [][]string, headerIndex, symbolColumn, aliasColumn int)
 		}
 		aliases := aliasesBySymbol[symbol]
 		for alias := range strings.SplitSeq(strings.ToUpper(row[aliasColumn]), "|") {
-			if alias = strings.TrimSpace(alias); alias != "" {
+			alias = strings.TrimSpace(alias)
+			if alias != "" {
 				aliases = append(aliases, alias)
 			}
 		}

@@ -124,7 +124,8 @@ func findMedianShare(samples []Sample, sampledTotal int64) float64 {
 	})
 	remaining := sampledTotal / 2
 	for _, sample := range samples {
-		if remaining -= int64(sample.TotalBound); remaining < 0 {
+		remaining -= int64(sample.TotalBound)
+		if remaining < 0 {
 			return float64(sample.CoarseBound) / float64(sample.TotalBound)
 		}
 	}

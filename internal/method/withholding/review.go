@@ -131,7 +131,8 @@ func (r *reviewer) requestDecisive(isChangeLikely bool) {
 // as few as give it the evidence coverage and keep the withheld bounds within document.MaxWithheldPercent.
 func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
 	r := reviewer{sites: sites}
-	if r.totals, r.openIndexes = sumSites(sites); len(r.openIndexes) == 0 {
+	r.totals, r.openIndexes = sumSites(sites)
+	if len(r.openIndexes) == 0 {
 		return Revision{}
 	}
 	if r.isRare() {

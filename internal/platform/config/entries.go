@@ -68,7 +68,8 @@ func (n *Network) MayHaveForwarders() bool {
 // RemoveEntry removes name from Entries and Forwarders. If too few would remain, the default applies.
 func (n *Network) RemoveEntry(name string) {
 	for _, names := range []*[]string{&n.Entries, &n.Forwarders} {
-		if *names = slices.DeleteFunc(*names, func(other string) bool { return other == name }); n.validateEntryNames(*names) != nil {
+		*names = slices.DeleteFunc(*names, func(other string) bool { return other == name })
+		if n.validateEntryNames(*names) != nil {
 			*names = nil
 		}
 	}

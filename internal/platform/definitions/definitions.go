@@ -76,7 +76,8 @@ func encodeFiles(network *config.Network, files config.DefinitionFiles) (*Loaded
 	loaded, data := NewLoaded(definition), wire.Marshal(storedFiles)
 	hash := sha256.Sum256(data)
 	copy(loaded.Key.FilesHash[:], hash[:])
-	if loaded.Encoded = s2.EncodeBest(nil, data); len(loaded.Encoded) > wire.MaxRegisterDataBytes {
+	loaded.Encoded = s2.EncodeBest(nil, data)
+	if len(loaded.Encoded) > wire.MaxRegisterDataBytes {
 		return nil, fmt.Errorf("the definition's files compress to %d bytes, above the limit of %d", len(loaded.Encoded), wire.MaxRegisterDataBytes)
 	}
 	return loaded, nil

@@ -56,14 +56,17 @@ func (c *continuity) removeConn(conn *Conn) {
 			c.chainedCount++
 		}
 	}
-	if c.open = slices.Delete(c.open, index, index+1); index >= c.chainedCount {
+	c.open = slices.Delete(c.open, index, index+1)
+	if index >= c.chainedCount {
 		return
 	}
-	if c.chainedCount--; c.chainedCount > 0 {
+	c.chainedCount--
+	if c.chainedCount > 0 {
 		c.sendPings(c.open[:c.chainedCount]) // ends the rest of a broken chain within one round trip
 		return
 	}
-	if c.chainedCount = len(c.open); c.onBreak != nil {
+	c.chainedCount = len(c.open)
+	if c.onBreak != nil {
 		c.onBreak()
 	}
 }

@@ -63,7 +63,8 @@ func (l *partLog) addPart(part []byte) (offset uint32) {
 		l.entries = l.entries[:0]
 		clear(l.slots)
 	}
-	if offset = uint32(len(l.entries)); cap(l.entries)-len(l.entries) < binary.MaxVarintLen16+len(part) {
+	offset = uint32(len(l.entries))
+	if cap(l.entries)-len(l.entries) < binary.MaxVarintLen16+len(part) {
 		// The small steps of append would touch five times the memory.
 		l.entries = append(make([]byte, 0, min(max(4*cap(l.entries), 4*maxStoredBytes), maxLogBytes)), l.entries...)
 	}
@@ -118,7 +119,8 @@ func (d *dictionary) expand(frame []byte) ([]byte, error) {
 		case index > 0 && tag == tagReference && d.logs[index-1].getPart(value) != nil:
 			payload = append(payload, d.logs[index-1].getPart(value)...)
 		case index > 0 && tag == tagDefinition && value <= uint64(len(d.logs[index-1].newest)):
-			if payload = append(append(payload, d.logs[index-1].newest[:value]...), reader.ReadBytes()...); len(payload)-start > maxStoredBytes {
+			payload = append(append(payload, d.logs[index-1].newest[:value]...), reader.ReadBytes()...)
+			if len(payload)-start > maxStoredBytes {
 				return nil, errors.New("a frame defines a part that is too long to store")
 			}
 			d.logs[index-1].addPart(payload[start:])

@@ -60,7 +60,8 @@ func (c *Conn) dispatchFrames(handler Handler, data []byte) (rest []byte, frameB
 		if fieldBytes < 0 || field>>1 > MaxPayloadBytes {
 			return nil, 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", field>>1, MaxPayloadBytes)
 		}
-		if frameBytes = fieldBytes + 1 + int(field>>1); fieldBytes == 0 || frameBytes > len(data) {
+		frameBytes = fieldBytes + 1 + int(field>>1)
+		if fieldBytes == 0 || frameBytes > len(data) {
 			return data, frameBytes, nil
 		}
 		kind, payload := Kind(data[fieldBytes]), data[fieldBytes+1:frameBytes:frameBytes]

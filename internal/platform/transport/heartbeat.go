@@ -71,7 +71,8 @@ func (c *Conn) endHeartbeatInterval() {
 	if readCount := h.readCount.Load(); readCount != h.lastReadCount {
 		h.lastReadCount, h.silentIntervals = readCount, 0
 	}
-	if h.isDue = true; !h.hasWritten {
+	h.isDue = true
+	if !h.hasWritten {
 		h.expectsResponse = true
 		c.signalWriter()
 	}
@@ -112,7 +113,8 @@ func (h *heartbeat) appendDueFrame(batch []byte) []byte {
 
 func (h *heartbeat) appendFrame(batch []byte, kind Kind) []byte {
 	holdTime := time.Duration(-1)
-	if h.isDue = false; !h.receivedAt.IsZero() {
+	h.isDue = false
+	if !h.receivedAt.IsZero() {
 		holdTime = time.Since(h.receivedAt)
 	}
 	payload := make([]byte, 0, 3*binary.MaxVarintLen64)
@@ -132,7 +134,8 @@ func (c *Conn) receiveHeartbeat(kind Kind, payload []byte) error {
 	h := &c.heartbeat
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if h.peerClock, h.receivedAt = peerClock, time.Now(); holdTime >= 0 {
+	h.peerClock, h.receivedAt = peerClock, time.Now()
+	if holdTime >= 0 {
 		h.answeredPingAt.Store(int64(sentAt))
 		h.samples[h.sampleCount%len(h.samples)] = max(h.receivedAt.Sub(h.openedAt)-sentAt-holdTime, 1)
 		h.sampleCount++

@@ -62,7 +62,8 @@ func (r *archiveReader) readSheet(partName string) (rows []Row, hasComments bool
 			if err != nil {
 				return fmt.Errorf("row %d: %w", row.Number, err)
 			}
-			if lastNumber = row.Number; len(row.Cells) > 0 {
+			lastNumber = row.Number
+			if len(row.Cells) > 0 {
 				rows = append(rows, row)
 			}
 			return nil
@@ -101,7 +102,8 @@ func (r *archiveReader) decodeRow(decoder *xml.Decoder, start *xml.StartElement,
 		if err != nil {
 			return row, err
 		}
-		if lastColumn, cell.Column = column, column-1; cell.Kind == UncalculatedFormula || strings.TrimSpace(cell.Value) != "" {
+		lastColumn, cell.Column = column, column-1
+		if cell.Kind == UncalculatedFormula || strings.TrimSpace(cell.Value) != "" {
 			row.Cells = append(row.Cells, cell)
 		}
 	}
@@ -159,7 +161,8 @@ func (r *archiveReader) applyMergedRanges(rows []Row, references []string) error
 		}
 		cell := rows[index].FindCell(firstColumn - 1)
 		for ; (cell.Value != "" || cell.Kind != Text) && index < len(rows) && rows[index].Number <= lastNumber; index++ {
-			if r.mergedCellCount += int64(lastColumn - firstColumn + 1); r.mergedCellCount > r.maxSize/bytesPerMergedCell {
+			r.mergedCellCount += int64(lastColumn - firstColumn + 1)
+			if r.mergedCellCount > r.maxSize/bytesPerMergedCell {
 				return fmt.Errorf("the cell count of the merged ranges exceeds the limit of %d", r.maxSize/bytesPerMergedCell)
 			}
 			for column := firstColumn; column <= lastColumn; column++ {

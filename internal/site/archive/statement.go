@@ -88,7 +88,8 @@ func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profi
 	}
 	scratch := &disclosure.Scratch{}
 	reply := version.ComputeReply(asked, scratch)
-	if version.RenumberReply(&reply); reply.Packet.ReleaseID != id {
+	version.RenumberReply(&reply)
+	if reply.Packet.ReleaseID != id {
 		reply, _ = version.ComputePaidReply(asked, func(other evidence.ReleaseID) bool { return other == id }, scratch)
 	}
 	if reply.State != evidence.Included {

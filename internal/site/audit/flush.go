@@ -62,7 +62,8 @@ func (l *Log) Flush() error {
 	if created != nil {
 		l.staging, l.stagingErr = created, nil
 	}
-	if l.writeErr = err; err != nil || l.staging == nil {
+	l.writeErr = err
+	if err != nil || l.staging == nil {
 		l.scheduleFlush()
 	}
 	return err
@@ -88,7 +89,8 @@ func (l *Log) endFrame() bool {
 	if len(l.buffer) == 0 {
 		return false
 	}
-	if l.segmentSize += len(l.buffer); l.segmentSize >= maxSegmentSize {
+	l.segmentSize += len(l.buffer)
+	if l.segmentSize >= maxSegmentSize {
 		l.segmentSize, l.isRotateDue = 0, true
 	}
 	l.sequence++

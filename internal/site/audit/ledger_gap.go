@@ -91,7 +91,8 @@ func (d *ledgerGapDetector) checkStart(now time.Time, reader *varint.Reader, vis
 
 func (d *ledgerGapDetector) checkFrame(now time.Time, reader *varint.Reader, visit func(*Event) error) error {
 	digest, writeDuration := readDigest(reader), time.Duration(reader.ReadInt())*time.Millisecond
-	if d.hasDigest = true; !d.index.lacksDigest(now, digest) {
+	d.hasDigest = true
+	if !d.index.lacksDigest(now, digest) {
 		return d.closeGap(now, visit)
 	}
 	if !d.isOpen {

@@ -139,7 +139,8 @@ func (l *Log) RecordReplays(now time.Time, replays []Replay, getRelease func(ind
 	}
 	buffer = append(buffer, records...)
 	l.buffer, l.replayRecords = buffer, records
-	if l.stageBuffer(); l.stagingErr != nil {
+	l.stageBuffer()
+	if l.stagingErr != nil {
 		l.buffer = buffer[:len(buffer)-len(records)]
 		return 0
 	}

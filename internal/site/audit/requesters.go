@@ -52,7 +52,8 @@ func (d *requesterDictionary) findOrAdd(requester []byte) (index uint32, isNew b
 	d.insertSlot(requesterSlot{hash, uint32(len(d.entries))})
 	d.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(d.entries, d.count), uint32(len(requester)))
 	d.entries = append(d.entries, requester...)
-	if d.count++; 2*int(d.count) > len(d.slots) {
+	d.count++
+	if 2*int(d.count) > len(d.slots) {
 		previous := d.slots
 		d.slots = make([]requesterSlot, 2*len(previous))
 		for _, slot := range previous {

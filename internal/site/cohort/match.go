@@ -78,7 +78,8 @@ func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 	}
 	query.stratum, query.endpoint = uint8(stage<<stageShift|p.Line), uint8(p.Endpoint.Index())
 	for index, biomarker := range p.Biomarkers {
-		if query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]; query.criteria[index] == 0 {
+		query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]
+		if query.criteria[index] == 0 {
 			return Query{}, 0
 		}
 	}
@@ -194,7 +195,8 @@ func (x *Index) appendMatching(rows []Row, query Query, namedTherapies targetMas
 		count := 0
 		for _, candidate := range chunk {
 			// The unconditional store lets this compile without an unpredictable branch.
-			if buffer[count%gatherSize] = candidate; candidate&mask == stratum {
+			buffer[count%gatherSize] = candidate
+			if candidate&mask == stratum {
 				count++
 			}
 		}
@@ -253,7 +255,8 @@ func (x *Index) getNamedTherapies(query Query) (masks targetMasks) {
 			continue
 		}
 		named := x.NamedTherapies[criterion]
-		if masks.Named |= named; len(x.PartlyNamedTherapies) > 0 {
+		masks.Named |= named
+		if len(x.PartlyNamedTherapies) > 0 {
 			named &^= x.PartlyNamedTherapies[criterion]
 		}
 		masks.FullyNamed |= named

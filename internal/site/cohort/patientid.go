@@ -32,7 +32,8 @@ func NormalizeID(patientID string) string {
 		} else if isDigit && string(normalized[tokenStart:]) == "0" {
 			normalized = normalized[:tokenStart]
 		}
-		if wasDigit, wasLetter = isDigit, isLetter; isDigit || isLetter {
+		wasDigit, wasLetter = isDigit, isLetter
+		if isDigit || isLetter {
 			normalized = utf8.AppendRune(normalized, unicode.ToLower(r))
 		}
 	}

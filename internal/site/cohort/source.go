@@ -78,7 +78,8 @@ func NewSource(courses []Course, definition *definition.Definition, hasher *Hash
 	var assignment sync.WaitGroup
 	assignment.Go(func() { patients = s.assignPatients(courses, hasher) })
 	unsorted, err := s.internCourses(courses)
-	if assignment.Wait(); err != nil {
+	assignment.Wait()
+	if err != nil {
 		return nil, err
 	}
 	// A renamed therapy is stored under its first name, which a further renaming keeps.
@@ -273,7 +274,8 @@ func (s *Source) assignPatients(courses []Course, hasher *Hasher) []uint32 {
 	var added []*patient
 	for position := range patients {
 		var isKnown bool
-		if patients[position].index, isKnown = indexOf[patients[position].pseudonym]; !isKnown {
+		patients[position].index, isKnown = indexOf[patients[position].pseudonym]
+		if !isKnown {
 			added = append(added, &patients[position])
 		}
 	}

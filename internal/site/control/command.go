@@ -131,7 +131,8 @@ func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
 	}
 	assignIfSet(&current.Allowance.YearlyPoints, c.YearlyAllowance)
 	current.IsGrowthConfirmed = current.IsGrowthConfirmed || c.ConfirmGrowth || c.ResetBudgetLimit
-	if current.Denied = current.Denied.update(c.Denied, c.Allowed); len(current.Denied) > maxDeniedCount {
+	current.Denied = current.Denied.update(c.Denied, c.Allowed)
+	if len(current.Denied) > maxDeniedCount {
 		return fmt.Errorf("%d denied requesters exceed the limit of %d; deny a whole hospital instead", len(current.Denied), maxDeniedCount)
 	}
 	if index := slices.IndexFunc(c.Allowed, current.Denied.Contains); index >= 0 {
@@ -145,7 +146,8 @@ func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
 	if c.ConfirmWithdrawals || len(current.Withdrawn) == 0 && len(c.Withdrawn) > 0 {
 		current.AreWithdrawalsChecked = true
 	}
-	if current.Withdrawn = mergePseudonyms(current.Withdrawn, c.Withdrawn); len(current.Withdrawn) > MaxWithdrawnCount {
+	current.Withdrawn = mergePseudonyms(current.Withdrawn, c.Withdrawn)
+	if len(current.Withdrawn) > MaxWithdrawnCount {
 		return fmt.Errorf("%d withdrawn patients exceed the limit of %d", len(current.Withdrawn), MaxWithdrawnCount)
 	}
 	return nil

@@ -112,7 +112,8 @@ func (p *recordPrefetcher) addHash(hash uint64) { p.hashes = append(p.hashes, ha
 func (p *recordPrefetcher) prefetchRecords(table *recordTable) {
 	const hashesPerCacheLine, cacheLineBytes = 8, 64
 	hashes, last := p.hashes, len(table.Hashes)-1
-	if p.hashes, p.positions = hashes[:0], p.positions[:0]; len(hashes) < 2 || last < 0 {
+	p.hashes, p.positions = hashes[:0], p.positions[:0]
+	if len(hashes) < 2 || last < 0 {
 		return
 	}
 	for _, hash := range hashes {

@@ -103,7 +103,8 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		return nil, err
 	}
 	d := &Draft{input: input, stored: *stored}
-	if d.input.Courses = nil; input.Previous != nil {
+	d.input.Courses = nil
+	if input.Previous != nil {
 		if d.state, err = input.Previous.loadBuildState(true); err != nil {
 			return nil, err
 		}
@@ -122,7 +123,8 @@ func NewDraft(input BuildInput) (*Draft, error) {
 	}
 	d.state.source.DefinitionDependentRowCount, d.state.source.DependentTerms = input.DefinitionDependentRowCount, input.DependentTerms
 	d.state.source.ExcludesSecondTargets = config.GetNetworkVersion() >= 3
-	if d.successors = convertToIndexes(successors, d.state.source.Pseudonyms); d.previousTable != nil {
+	d.successors = convertToIndexes(successors, d.state.source.Pseudonyms)
+	if d.previousTable != nil {
 		d.stored.Links = appendLinks(d.stored.Links, d.successors, d.previousTable)
 	}
 	return d, nil
@@ -214,7 +216,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		}
 		stored.Numbers = slices.Clone(previous.stored.Numbers)
 		stored.Format2TherapyCount, stored.Format2GenerationCount = previous.stored.Format2TherapyCount, previous.stored.Format2GenerationCount
-		if stored.NoiseGeneration = previous.stored.NoiseGeneration; previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
+		stored.NoiseGeneration = previous.stored.NoiseGeneration
+		if previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
 			stored.NoiseGeneration = uint16(len(stored.Numbers))
 		}
 		stored.PrunedGeneration = previous.stored.PrunedGeneration
@@ -222,7 +225,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		if !previous.HasSections() && !input.OmitsSections {
 			stored.SectionsGeneration = uint16(len(stored.Numbers))
 		}
-		if stored.RedefinedGenerations = slices.Clone(previous.stored.RedefinedGenerations); !previous.CanServe(stored.DefinitionDigest) {
+		stored.RedefinedGenerations = slices.Clone(previous.stored.RedefinedGenerations)
+		if !previous.CanServe(stored.DefinitionDigest) {
 			stored.RedefinedGenerations = append(stored.RedefinedGenerations, uint16(len(stored.Numbers)))
 		}
 		maps.Copy(stored.WithdrawnSignatures, previous.stored.WithdrawnSignatures)

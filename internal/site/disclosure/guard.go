@@ -234,7 +234,8 @@ func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
 		return false
 	}
 	replayedCount := len(g.subset)
-	if g.subset = (&decision{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows); len(g.subset) == replayedCount {
+	g.subset = (&decision{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows)
+	if len(g.subset) == replayedCount {
 		return true
 	}
 	return g.areCoursesNear(g.subset, c.release)

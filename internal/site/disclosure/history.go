@@ -110,7 +110,8 @@ func (h *history) addRelease(s *sketch, query cohort.Query) *release {
 	}
 	for position, patient := range s.Prefix {
 		list := &h.candidates[patient][position]
-		if *list = append(*list, candidate{s.Mask, s.PatientCount, index}); len(*list) == maxCandidateCount {
+		*list = append(*list, candidate{s.Mask, s.PatientCount, index})
+		if len(*list) == maxCandidateCount {
 			h.isListFull[patient][position] = true
 			*list = slices.Clone(slices.DeleteFunc(*list, func(c candidate) bool { return h.moveToOverflow(c.index) }))
 		}

@@ -115,7 +115,8 @@ func (w *linkWalk) listEarlierIndexes(patient uint32, before int) (alternatives 
 	}
 	for ; len(links) > 0 && int(links[0].Generation) == generation && len(alternatives) < maxAlternativeCount; links = links[1:] {
 		earlier := w.listEarlierIndexes(links[0].Predecessor, generation)
-		if alternatives = append(alternatives, earlier...); own != nil {
+		alternatives = append(alternatives, earlier...)
+		if own != nil {
 			alternatives = append(alternatives, slices.Concat(earlier[0], own[0]))
 		}
 	}
@@ -142,7 +143,8 @@ func (g *guard) appendLinkedConflicts(conflicts []conflict, s *sketch, getRows f
 			unlinked = append(unlinked, row)
 		}
 	}
-	if g.unlinked = unlinked; linked == nil {
+	g.unlinked = unlinked
+	if linked == nil {
 		return conflicts
 	}
 	unlinkedSketch, alternatives := newSketch(unlinked, s.Endpoint, s.Generation), make([][][]uint32, len(linked))

@@ -168,7 +168,8 @@ func (v *Version) newPacket(t tally, query cohort.Query, scratch *Scratch) (evid
 		return evidence.Packet{}, false
 	}
 	if v.noise != nil {
-		if v.noise.addTo(&t, v.noisePositions[query.GetListID()], scratch); int(t.patientCount) < floor {
+		v.noise.addTo(&t, v.noisePositions[query.GetListID()], scratch)
+		if int(t.patientCount) < floor {
 			return evidence.Packet{}, false
 		}
 	}

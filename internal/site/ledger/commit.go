@@ -43,7 +43,8 @@ func (l *Ledger) Commit() error {
 
 	l.mutex.Lock()
 	l.isCommitting = false
-	if l.diskErr = err; err != nil {
+	l.diskErr = err
+	if err != nil {
 		l.records, l.recordIDs = slices.Concat(records, l.records), slices.Concat(releaseIDs, l.recordIDs)
 		l.isCheckpointDue = l.isCheckpointDue || hasCheckpoint
 	}

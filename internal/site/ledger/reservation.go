@@ -197,7 +197,8 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 	}
 	l.mutex.Unlock()
 	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, l.stored)
-	if l.isStale = err != nil; err != nil {
+	l.isStale = err != nil
+	if err != nil {
 		return err
 	}
 	l.isSwapDue = false

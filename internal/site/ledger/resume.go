@@ -62,7 +62,8 @@ func (l *Ledger) prepareSwap(ctx context.Context) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.forfeited += spent - l.spent; spent > l.spent {
+	l.forfeited += spent - l.spent
+	if spent > l.spent {
 		l.requestCheckpoint()
 	}
 	l.spent, l.reserved, l.recent, l.isInDoubt = spent, spent, recentSpending{}, false

@@ -54,7 +54,8 @@ func (s *session) endAction(results ...notice) {
 func (s *session) takeNotices() (notices []notice) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if notices, s.results = s.results, nil; s.runningActionCount > 0 {
+	notices, s.results = s.results, nil
+	if s.runningActionCount > 0 {
 		notices = append(notices, notice{noticeCaution, "A change is still in progress, which can take minutes at a large site. Reload this page to see its result."})
 	}
 	return notices

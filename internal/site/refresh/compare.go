@@ -79,7 +79,8 @@ func Compare(definition *definition.Definition, previous, next Patients) *Compar
 			c.recordCounts[recordHash] = count
 		}
 		earlier, isRetained := earlierPatients[pseudonym]
-		if c.records[pseudonym] = (patientRecord{recordHash, !isRetained}); !isRetained {
+		c.records[pseudonym] = (patientRecord{recordHash, !isRetained})
+		if !isRetained {
 			count.added++
 			c.addedCount, c.hasNewCourses = c.addedCount+1, true
 			continue
@@ -115,7 +116,8 @@ func containsSorted[Element factID | uint64](set []Element, element Element) boo
 func (c *Comparison) Check(export []cohort.Course, hasher *cohort.Hasher, confirmed Confirmations) error {
 	var problems []error
 	changes, removals := c.facts.listFindings()
-	if changes = append(changes, c.columnLosses...); len(changes) > 0 && !confirmed.Changes {
+	changes = append(changes, c.columnLosses...)
+	if len(changes) > 0 && !confirmed.Changes {
 		problems = append(problems, fmt.Errorf("%w: %s. Check the export's columns and its mapping, or pass --confirm-changes if this is intended",
 			ErrChangedRecords, strings.Join(changes, "; ")))
 	}

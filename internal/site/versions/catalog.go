@@ -96,7 +96,8 @@ func WriteCatalog(output io.Writer, cfg *config.Site, hasProfiles bool) error {
 		part := &listing{}
 		listings = append(listings, part)
 		return func(p profile.Profile, patientCount int) {
-			if part.profileCount++; hasProfiles {
+			part.profileCount++
+			if hasProfiles {
 				part.rows = append(part.rows, fmt.Sprintf("%s\t%d\n", p.Key(), evidence.RoundUpToStep(patientCount)))
 			}
 		}

@@ -46,7 +46,8 @@ func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
 // definition outside set. After an error it returns the newest version that it has loaded.
 func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Settings, set *definitions.Set, required *definitions.Loaded) (*Loaded, error) {
 	builder := v.WithDefinition(required)
-	if loaded = v.updatePair(loaded, current, set); loaded.Paired != nil || builder.CanServe(loaded, current) {
+	loaded = v.updatePair(loaded, current, set)
+	if loaded.Paired != nil || builder.CanServe(loaded, current) {
 		return loaded, nil
 	}
 	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)

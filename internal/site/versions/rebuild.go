@@ -84,14 +84,16 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 		return nil, err
 	}
 	name := control.VersionName{Number: version.Number(), ID: [16]byte(version.ComputeReleasesDigest(head.GetName().ID))}
-	if rebuild.Name = cmp.Or(rebuild.Name, name); rebuild.Name != name {
+	rebuild.Name = cmp.Or(rebuild.Name, name)
+	if rebuild.Name != name {
 		if input.IsFormat3 {
 			rebuild.FileFormat = disclosure.FileFormatWithoutSections
 			return v.applyRebuild(previous, reverted, rebuild, encodedFiles)
 		}
 		return nil, ErrNotReproducible
 	}
-	if head.PairedNumber = 0; head.Rules == rebuild.Rules {
+	head.PairedNumber = 0
+	if head.Rules == rebuild.Rules {
 		head.PairedNumber = previous.Number()
 	}
 	head.addRebuild(rebuild, encodedFiles)
@@ -150,7 +152,8 @@ func (v *Store) openParent(head Head, number uint64) (*Loaded, error) {
 		return nil, ErrNotReproducible
 	}
 	head.Lineage, head.RebuildLog.Rebuilds = head.Lineage[:len(head.Lineage)-len(rebuilds[index:])], rebuilds[:index]
-	if head.Rules = (control.BuildRules{}); index > 0 { // Unknown rules only keep the parent from serving beside its successor.
+	head.Rules = (control.BuildRules{})
+	if index > 0 { // Unknown rules only keep the parent from serving beside its successor.
 		head.Rules = rebuilds[index-1].Rules
 	}
 	return v.Open(head)

@@ -125,7 +125,8 @@ func parseListRows(text string, separator rune) (rows []listRow, err error) {
 		}
 		cellCount := 0
 		for index, cell := range cells {
-			if cells[index] = NormalizePatientID(cell); cells[index] != "" {
+			cells[index] = NormalizePatientID(cell)
+			if cells[index] != "" {
 				cellCount = index + 1
 			}
 		}

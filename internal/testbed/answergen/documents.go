@@ -42,7 +42,8 @@ func DrawRecord(methodVersion int, seed uint64, index int) *answer.Record {
 			site.Reason = choose(random, site.Reason, site.Reason, evidence.ReasonDuplicate)
 		case site.State == evidence.Missing:
 			site.Reason = choose(random, site.Reason, site.Reason, evidence.ReasonUnavailable, evidence.ReasonShed)
-			if site.Bound = choose(random, site.Bound, site.Bound*5/8, 4); random.IntN(100) == 0 {
+			site.Bound = choose(random, site.Bound, site.Bound*5/8, 4)
+			if random.IntN(100) == 0 {
 				site.Bound = evidence.UnknownBound
 			}
 		}

@@ -94,7 +94,8 @@ type isolationScore struct{ isolated, right average }
 
 func (s *isolationScore) addVerdict(shift float64, isSuccess bool) {
 	hasVerdict := max(shift, -shift) > roundingError
-	if s.isolated.addEvent(hasVerdict); hasVerdict {
+	s.isolated.addEvent(hasVerdict)
+	if hasVerdict {
 		s.right.addEvent((shift > 0) == isSuccess)
 	}
 }

@@ -123,7 +123,8 @@ func newModelGather(demand withholding.Demand, sites []withholding.Site, positio
 		}
 		g.patientCount += int(site.PatientCount)
 		var action withholding.Action
-		if action, *reply = demand.ChooseAction(site); action == withholding.ActionSend {
+		action, *reply = demand.ChooseAction(site)
+		if action == withholding.ActionSend {
 			reply.State, reply.Packet.PatientCount = evidence.Included, site.PatientCount
 		}
 	}

@@ -196,7 +196,8 @@ func (s *lifetimeSite) runGather(p profile.Profile, gather *modelGather, total d
 	action, reply := gather.demand.ChooseAction(&site)
 	var review siteReview
 	if action == withholding.ActionWithhold || action == withholding.ActionRefuse {
-		if review = gather.reviewReply(&reply); review.isRequested {
+		review = gather.reviewReply(&reply)
+		if review.isRequested {
 			action, _ = review.demand.ChooseAction(&site)
 		}
 	}

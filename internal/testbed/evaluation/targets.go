@@ -71,7 +71,8 @@ func newCaseList(definition *definition.Definition, site int, courses []cohort.C
 		c.indexesByPatient[course.PatientID] = append(c.indexesByPatient[course.PatientID], index)
 	}
 	patientIDs := slices.Collect(maps.Keys(c.indexesByPatient))
-	if c.membership = version.NewMembership(patientIDs...); earlier != nil {
+	c.membership = version.NewMembership(patientIDs...)
+	if earlier != nil {
 		c.earlierMembership = earlier.NewMembership(patientIDs...)
 	}
 	return c
@@ -209,7 +210,8 @@ func (c *caseList) setExposures(t *target, courseIndex int) {
 			continue
 		}
 		added := c.listCountedCourses(c.membership, &e)
-		if e.packet, _ = c.version.Release(e.profile); c.earlier != nil {
+		e.packet, _ = c.version.Release(e.profile)
+		if c.earlier != nil {
 			earlierCourses := c.listCountedCourses(c.earlierMembership, &e)
 			added = slices.DeleteFunc(added, func(index int) bool {
 				_, isEarlier := slices.BinarySearch(earlierCourses, index)

@@ -72,7 +72,8 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 	var absentBound, totalBound int64
 	for index, site := range n.sites {
 		bound := int64(evidence.RoundUpToBound(site.CaseCount))
-		if totalBound += bound; faults[index] == offline {
+		totalBound += bound
+		if faults[index] == offline {
 			absentBound += bound
 		}
 	}
@@ -125,7 +126,8 @@ func (s *withholdingScore) addGather(result withholdingGather, q *query) {
 	var patientCount, withheldCount, packetCount, pointCount float64
 	for index := range result.inputs.Sites {
 		site, count := &result.inputs.Sites[index], q.replies[index].Packet.PatientCount
-		if patientCount += float64(count); site.IsWithheld() {
+		patientCount += float64(count)
+		if site.IsWithheld() {
 			withheldCount += float64(count)
 		} else if site.State == evidence.Included {
 			packetCount, pointCount = packetCount+1, pointCount+float64(ledger.ComputeCost(uint64(count)))

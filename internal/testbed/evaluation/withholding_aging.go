@@ -41,7 +41,8 @@ func (b *siteBudget) chooseReply(complete *evidence.Reply, demand withholding.De
 	if action, substitute := demand.ChooseAction(&site); action != withholding.ActionSend {
 		return &substitute
 	}
-	if b.spent += site.Cost; b.isPaid != nil {
+	b.spent += site.Cost
+	if b.isPaid != nil {
 		b.isPaid[complete.Packet.ReleaseID] = true
 	}
 	return complete
@@ -85,12 +86,14 @@ func (n *withholdingNetwork) runAging(queries []*query, needPercent float64, may
 		var patientCount, withheldCount float64
 		for index := range n.sites {
 			count := float64(q.replies[index].Packet.PatientCount)
-			if patientCount += count; result.inputs.Sites[index].IsWithheld() {
+			patientCount += count
+			if result.inputs.Sites[index].IsWithheld() {
 				withheldCount += count
 			}
 		}
 		isRefused := slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Refused })
-		if refused.addEvent(isRefused); patientCount < withholding.RarePatientCount {
+		refused.addEvent(isRefused)
+		if patientCount < withholding.RarePatientCount {
 			refusedRare.addEvent(isRefused)
 		}
 		secondRound.addEvent(result.hasSecondRound)

@@ -102,7 +102,8 @@ func (c *delayedConn) deliverWrites() {
 			return
 		}
 		c.spareBuffer, data = data, c.writes[0].data
-		if c.writes = slices.Delete(c.writes, 0, 1); len(c.writes) > 0 {
+		c.writes = slices.Delete(c.writes, 0, 1)
+		if len(c.writes) > 0 {
 			c.timer.Reset(time.Until(c.writes[0].dueAt))
 		}
 		c.hasRoom.Signal()

@@ -30,7 +30,8 @@ func (r *runner) takeSnapshot(target manifest.Node) (snapshotPath string) {
 
 // copyData copies the data directory of a node that is not running.
 func (r *runner) copyData(target manifest.Node) (copyPath string) {
-	if copyPath = r.newScratchPath(); r.err == nil {
+	copyPath = r.newScratchPath()
+	if r.err == nil {
 		r.err = copyDirectory(target.DataDir, copyPath)
 	}
 	return copyPath
@@ -38,14 +39,16 @@ func (r *runner) copyData(target manifest.Node) (copyPath string) {
 
 // wipe empties the disk of a node that is not running.
 func (r *runner) wipe(target manifest.Node) {
-	if r.isDiskReplaced[target.Name] = true; r.err == nil {
+	r.isDiskReplaced[target.Name] = true
+	if r.err == nil {
 		r.err = os.RemoveAll(target.DataDir)
 	}
 }
 
 // restore replaces the disk of a node that is not running, and consumes the snapshot.
 func (r *runner) restore(target manifest.Node, snapshotPath string) {
-	if r.wipe(target); r.err == nil {
+	r.wipe(target)
+	if r.err == nil {
 		r.err = errors.Join(copyDirectory(snapshotPath, target.DataDir), os.RemoveAll(snapshotPath))
 	}
 }

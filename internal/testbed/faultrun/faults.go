@@ -262,7 +262,8 @@ func sendOverload(r *runner) {
 	options := load.NewOptions(r.options.OverloadRate, r.options.HoldDuration, r.random.Uint64())
 	options.Nodes = r.cluster.Manifest.Nodes
 	var run *load.Run
-	if run, r.err = load.Send(r.ctx, r.recorder, options); r.err == nil {
+	run, r.err = load.Send(r.ctx, r.recorder, options)
+	if r.err == nil {
 		r.overloads = append(r.overloads, run)
 	}
 }

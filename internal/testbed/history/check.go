@@ -196,7 +196,8 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if err != nil {
 		return nil, err
 	}
-	if operations = append(operations, finalRead); !isLinearizable(operations) {
+	operations = append(operations, finalRead)
+	if !isLinearizable(operations) {
 		c.violations.Addf(PromiseSaved, id, "no write-once register gives these results: %v", operations[max(0, len(operations)-10):])
 	}
 	if finalRead.StatusCode != http.StatusOK {
@@ -260,7 +261,8 @@ type MissingSite struct {
 func (c *checker) listMissingSites(saved *Answer) []MissingSite {
 	sites := make([]MissingSite, len(saved.Missing))
 	for index, absent := range saved.Missing {
-		if sites[index].AbsentSite = absent; c.estimate != nil {
+		sites[index].AbsentSite = absent
+		if c.estimate != nil {
 			sites[index].PatientCount = c.estimate.countPatients(c.estimate.profiles[saved.Profile.Key()], absent.Site)
 		}
 	}

@@ -61,7 +61,8 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	for site := range options.CaseFiles {
 		sources, firstServedIndex := options.listVersionSources(site)
 		sourcesBySite[site], truth.siteIndexes[site] = sources, [2]int{servedCount, servedCount + len(sources) - firstServedIndex}
-		if servedCount, truth.records[site] = truth.siteIndexes[site][1], nil; !options.EstimatedSites[site] {
+		servedCount, truth.records[site] = truth.siteIndexes[site][1], nil
+		if !options.EstimatedSites[site] {
 			truth.records[site] = &recordSet{}
 		}
 	}

@@ -47,7 +47,8 @@ func NewViolations() *Violations {
 func (v *Violations) Addf(promise Promise, subject, format string, arguments ...any) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.Counts[promise]++; v.Counts[promise] <= maxExamplesPerPromise {
+	v.Counts[promise]++
+	if v.Counts[promise] <= maxExamplesPerPromise {
 		v.Examples[promise] = append(v.Examples[promise], subject+": "+fmt.Sprintf(format, arguments...))
 	}
 }

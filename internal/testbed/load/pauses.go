@@ -52,7 +52,8 @@ func (t *Timing) listPauses(site string) (pauses []history.Outage) {
 		if start >= float64(t.Duration+client.MaxTimeout) {
 			return pauses
 		}
-		if end = start + float64(minPauseDuration)*math.Exp(logRatio*random.Float64()); end > -float64(pauseLeadTime) {
+		end = start + float64(minPauseDuration)*math.Exp(logRatio*random.Float64())
+		if end > -float64(pauseLeadTime) {
 			pauses = append(pauses, history.Outage{Site: site, Start: max(time.Duration(start), -pauseLeadTime), End: time.Duration(end)})
 		}
 	}

@@ -96,7 +96,8 @@ func (r *Run) listBreakdowns(windowLength time.Duration) (breakdowns []Breakdown
 	windows := map[time.Duration][]tracedQuery{}
 	for _, query := range queries {
 		start := (query.Scheduled - r.Start).Truncate(windowLength)
-		if windows[start] = append(windows[start], query); query.isUnleased {
+		windows[start] = append(windows[start], query)
+		if query.isUnleased {
 			unleased = append(unleased, query)
 		}
 	}
@@ -115,11 +116,13 @@ func newBreakdown(group string, queries []tracedQuery, medians []time.Duration) 
 	for _, query := range queries {
 		cause := 0
 		for phase, duration := range query.durations {
-			if sums[phase] += duration; duration-medians[phase] > query.durations[cause]-medians[cause] {
+			sums[phase] += duration
+			if duration-medians[phase] > query.durations[cause]-medians[cause] {
 				cause = phase
 			}
 		}
-		if breakdown.Causes[phaseNames[cause]]++; query.Operation.AttemptCount > 1 {
+		breakdown.Causes[phaseNames[cause]]++
+		if query.Operation.AttemptCount > 1 {
 			breakdown.RepeatedCount++
 		}
 	}

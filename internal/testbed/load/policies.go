@@ -114,7 +114,8 @@ func selectEstimatedSites(options *history.CheckOptions, maxRebuiltCount int) ma
 func describeDefinitionChange(result *history.Result) string {
 	answerCounts, suggestionCounts := map[bool]int{}, map[bool]int{}
 	for _, verdict := range result.Verdicts {
-		if answerCounts[verdict.HasNextDefinition]++; verdict.IsSuggestion {
+		answerCounts[verdict.HasNextDefinition]++
+		if verdict.IsSuggestion {
 			suggestionCounts[verdict.HasNextDefinition]++
 		}
 	}

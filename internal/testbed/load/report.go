@@ -195,7 +195,8 @@ func (r *Report) countOutcome(run *Run, query Query, verdict history.Verdict, is
 		r.Misses[MissBudgetRefusal]++
 	case verdict.IsNeedless:
 		const maxExampleCount = 10
-		if r.Misses[MissNeedlessEscalation]++; len(r.NeedlessExamples) < maxExampleCount {
+		r.Misses[MissNeedlessEscalation]++
+		if len(r.NeedlessExamples) < maxExampleCount {
 			r.NeedlessExamples = append(r.NeedlessExamples, run.describeNeedlessEscalation(query, verdict))
 		}
 	}

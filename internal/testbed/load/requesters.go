@@ -99,7 +99,8 @@ func newTransports(options client.Options, kind string, count int) []*http.Trans
 	for index := range transports {
 		transports[index] = client.NewTransport(options.RootCAs)
 		// The home coordinator follows from the index too, and each must get both protocols.
-		if transports[index].MaxIdleConns = maxIdleConnectionsPerRequester; index/len(options.URLs)%2 == 1 {
+		transports[index].MaxIdleConns = maxIdleConnectionsPerRequester
+		if index/len(options.URLs)%2 == 1 {
 			transports[index].Protocols = &http.Protocols{}
 			transports[index].Protocols.SetHTTP1(true)
 		}
@@ -110,7 +111,8 @@ func newTransports(options client.Options, kind string, count int) []*http.Trans
 // signInRequesters returns a requester per token, each with a session at its home coordinator.
 // Like real clinicians, they share no knowledge of failed coordinators and no retry budget. The end of ctx closes their connections.
 func signInRequesters(ctx context.Context, recorder *history.Recorder, options client.Options, kind string, tokens []string) ([]requester, error) {
-	if kind = cmp.Or(kind, ClientGo); !slices.Contains(ClientKinds, kind) {
+	kind = cmp.Or(kind, ClientGo)
+	if !slices.Contains(ClientKinds, kind) {
 		return nil, fmt.Errorf("--client %q must be one of %s", kind, strings.Join(ClientKinds, ", "))
 	}
 	transports := newTransports(options, kind, len(tokens))

@@ -183,7 +183,8 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	} else {
 		checkOptions.Policies, notes = readPolicies(localSites, maxRebuiltCount)
 	}
-	if checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, maxRebuiltCount); len(checkOptions.EstimatedSites) > 0 {
+	checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, maxRebuiltCount)
+	if len(checkOptions.EstimatedSites) > 0 {
 		notes = append(notes, fmt.Sprintf("%d sites exceed --check-sites: their packets are not compared with the case files, and their missing ones are estimated", len(checkOptions.EstimatedSites)))
 	}
 	result, err := history.Check(ctx, recorder, checkOptions)

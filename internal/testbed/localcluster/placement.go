@@ -35,7 +35,8 @@ func (p *plan) assignHosts(placement Placement) error {
 		if node.Role == manifest.RoleStore {
 			hostIndex = nodeIndex // The store nodes come first.
 		}
-		if node.Host = loopbackHost; len(hosts) > 0 {
+		node.Host = loopbackHost
+		if len(hosts) > 0 {
 			node.Host = hosts[hostIndex%len(hosts)]
 		}
 	}

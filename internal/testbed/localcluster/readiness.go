@@ -120,7 +120,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context, processes []*process, prob
 			c.Manifest.Unrecovered = append(c.Manifest.Unrecovered, p.Name)
 			c.report("Did not recover: %v", cause)
 		}
-		if pending = remaining; len(pending) > 0 {
+		pending = remaining
+		if len(pending) > 0 {
 			// A longer list is probed less often, which bounds the cost of polling.
 			time.Sleep(pollInterval + time.Duration(len(pending))*time.Millisecond)
 		}

@@ -102,7 +102,8 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 	columns := make([]int, len(columnNames))
 	for index, name := range columnNames {
 		isRequired := index <= lineColumn || index == biomarkersColumn || index > startColumn && index < reportColumn && columns[startColumn] >= 0
-		if columns[index] = slices.Index(header, name); columns[index] < 0 && isRequired {
+		columns[index] = slices.Index(header, name)
+		if columns[index] < 0 && isRequired {
 			return nil, fmt.Errorf("header has no column %q", name)
 		}
 		cases.parsedFields[index] = map[string]parsedField{}

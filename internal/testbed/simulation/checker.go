@@ -42,7 +42,8 @@ func (n *siteNode) recordReply(queryHash wire.QueryHash, reply evidence.Reply) {
 	if reply.State != evidence.Included {
 		return
 	}
-	if h.sentReplies[sentReply{queryHash, packet.ReleaseID}] = true; packet.PatientCount < minPacketPatientCount {
+	h.sentReplies[sentReply{queryHash, packet.ReleaseID}] = true
+	if packet.PatientCount < minPacketPatientCount {
 		n.reportViolation("disclosure", "%s sent a packet of %d patients", h.name, packet.PatientCount)
 	}
 	if !slices.ContainsFunc(n.frames[:n.syncedCount], func(frame []byte) bool { return bytes.Contains(frame, packet.ReleaseID[:]) }) {
@@ -50,7 +51,8 @@ func (n *siteNode) recordReply(queryHash wire.QueryHash, reply evidence.Reply) {
 	}
 	if !h.sentReleases[packet.ReleaseID] {
 		h.sentReleases[packet.ReleaseID] = true
-		if h.sentPoints += uint64(costNumerator / max(packet.PatientCount, 1)); h.sentPoints > h.budgetLimit {
+		h.sentPoints += uint64(costNumerator / max(packet.PatientCount, 1))
+		if h.sentPoints > h.budgetLimit {
 			n.reportViolation("budget", "%s sent packets worth %d points under a limit of %d", h.name, h.sentPoints, h.budgetLimit)
 		}
 	}
@@ -60,7 +62,8 @@ func (n *siteNode) recordReply(queryHash wire.QueryHash, reply evidence.Reply) {
 func (c *cluster) checkAnswer(q *query, record *answer.Record) {
 	c.traceBytes(record.AnswerJSON())
 	if q.answerJSON != nil {
-		if c.counts["re-read"]++; !bytes.Equal(q.answerJSON, record.AnswerJSON()) {
+		c.counts["re-read"]++
+		if !bytes.Equal(q.answerJSON, record.AnswerJSON()) {
 			c.reportViolation("saved", "%s has two answers: %s and %s", q.ID, q.answerJSON, record.AnswerJSON())
 		}
 		return
@@ -115,7 +118,8 @@ func (c *cluster) checkCoverage(q *query, record *answer.Record) {
 			continue
 		}
 		patientCount := h.versions[q.registeredVersions[index]-1].counts[q.profileIndex].patientCount
-		if unheardPatientCount += int(patientCount); site.Bound < patientCount {
+		unheardPatientCount += int(patientCount)
+		if site.Bound < patientCount {
 			c.reportViolation("coverage", "%s bounds %s by %d, and it has %d patients", q.ID, h.name, site.Bound, patientCount)
 		}
 	}

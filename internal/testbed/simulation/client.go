@@ -104,7 +104,8 @@ func (r *response) String() string {
 // leaves out those to the avoided coordinators, and returns after duration.
 func (c *cluster) sendLoad(t *task, rate float64, duration time.Duration, avoided ...*coordinatorNode) (responses []*response) {
 	for end := c.now + duration; ; {
-		if t.sleep(min(time.Duration(c.random.ExpFloat64()/rate*float64(time.Second)), end-c.now)); c.now >= end || t.isDead {
+		t.sleep(min(time.Duration(c.random.ExpFloat64()/rate*float64(time.Second)), end-c.now))
+		if c.now >= end || t.isDead {
 			return responses
 		}
 		if node := drawChoice(c.simulator, c.coordinators...); !slices.Contains(avoided, node) {

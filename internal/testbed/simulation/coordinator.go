@@ -230,7 +230,8 @@ func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
 	if c.getTime()-c.syncedAt >= 3*time.Second {
 		c.outageEndedAt = c.getTime()
 	}
-	if c.syncedAt = c.getTime(); directory == c.directory {
+	c.syncedAt = c.getTime()
+	if directory == c.directory {
 		return c.roster, nil
 	}
 	c.directory, c.roster = directory, c.roster.ApplyDirectory(directory, slog.Default())

@@ -115,7 +115,8 @@ func countCourses(courses []cohort.Course, p profile.Profile) trueCounts {
 			continue
 		}
 		therapy := slices.IndexFunc(networkDefinition.Therapies, func(candidate eligibility.Therapy) bool { return candidate.Name == course.Therapy })
-		if counts.patientCount++; course.IsResponder() {
+		counts.patientCount++
+		if course.IsResponder() {
 			counts.responders[therapy]++
 		} else {
 			counts.nonResponders[therapy]++

@@ -44,7 +44,8 @@ func (c *coordinatorProcess) submitQuery(t *task, submitted backend.Query) (*ans
 		Payload: c.cluster.encodeCall(forwardedCall{query: submitted}, forwardedRequestBytes), Affinity: submitted.ID, Timeout: submitted.Timeout + responseAllowance,
 	}
 	c.mesh.Forward(request, func(response mesh.Response, err error) {
-		if result.err = err; err == nil {
+		result.err = err
+		if err == nil {
 			result = c.cluster.decodeCall(response.Payload)
 		}
 		done.set()
@@ -58,7 +59,8 @@ func (c *coordinatorProcess) serveRequest(payload []byte, age time.Duration, res
 	submitted, receivedAt := c.cluster.decodeCall(payload).query, c.now
 	c.startTask(func(t *task) {
 		result, byteCount := forwardedCall{err: errTimeout}, 0
-		if submitted.Timeout -= age + c.now - receivedAt; submitted.Timeout > 0 {
+		submitted.Timeout -= age + c.now - receivedAt
+		if submitted.Timeout > 0 {
 			result.record, result.err = c.answerQuery(t, submitted)
 		}
 		if t.isDead {

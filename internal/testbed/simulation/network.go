@@ -93,7 +93,8 @@ func (c *conn) sendFrame(sent frame) {
 	if c.isClosed {
 		return
 	}
-	if c.outgoing, c.expectsResponse = append(c.outgoing, sent), true; len(c.outgoing) == 1 {
+	c.outgoing, c.expectsResponse = append(c.outgoing, sent), true
+	if len(c.outgoing) == 1 {
 		c.runAfter(c.nextWriteAt-c.now, c.writeFrames)
 	}
 }
@@ -136,7 +137,8 @@ func (c *conn) readFrames() {
 			}
 		}
 	}
-	if c.expectsResponse = false; c.handler.OnDrained != nil {
+	c.expectsResponse = false
+	if c.handler.OnDrained != nil {
 		c.handler.OnDrained()
 	}
 }
@@ -144,7 +146,8 @@ func (c *conn) readFrames() {
 func (p *process) startHeartbeats() {
 	p.runPeriodically(heartbeatInterval, func() {
 		for _, c := range slices.Clone(p.conns) {
-			if c.silentIntervalCount++; c.silentIntervalCount > maxSilentIntervals {
+			c.silentIntervalCount++
+			if c.silentIntervalCount > maxSilentIntervals {
 				c.Close(errTimeout)
 			}
 			c.sendPing()
@@ -216,7 +219,8 @@ type link struct {
 }
 
 func (l *link) stop() {
-	if l.isStopped = true; l.isOpen() {
+	l.isStopped = true
+	if l.isOpen() {
 		l.conn.Close(errClosed)
 	}
 }

@@ -98,7 +98,8 @@ func (h *host) killProcess() {
 // cutPower kills the process without closing its connections.
 func (h *host) cutPower() {
 	h.isPoweredOff = true
-	if h.killProcess(); h.dropUnsyncedWrites != nil {
+	h.killProcess()
+	if h.dropUnsyncedWrites != nil {
 		h.dropUnsyncedWrites()
 	}
 }
@@ -114,7 +115,8 @@ func (p *process) enqueue(work func()) {
 	if p.isDead {
 		return
 	}
-	if p.queue = append(p.queue, work); !p.isScheduled {
+	p.queue = append(p.queue, work)
+	if !p.isScheduled {
 		p.isScheduled = true
 		p.schedule(p.busyUntil-p.now, p.runQueue)
 	}
@@ -123,16 +125,19 @@ func (p *process) enqueue(work func()) {
 func (p *process) runQueue() {
 	for len(p.queue) > 0 && !p.isPaused && p.now >= p.busyUntil {
 		work := p.queue[0]
-		if p.queue[0] = nil; len(p.queue) == 1 {
+		p.queue[0] = nil
+		if len(p.queue) == 1 {
 			p.queue = p.queue[:0]
 		} else {
 			p.queue = p.queue[1:]
 		}
-		if work(); p.afterWork != nil {
+		work()
+		if p.afterWork != nil {
 			p.afterWork()
 		}
 	}
-	if p.isScheduled = len(p.queue) > 0 && !p.isPaused; p.isScheduled {
+	p.isScheduled = len(p.queue) > 0 && !p.isPaused
+	if p.isScheduled {
 		p.schedule(p.busyUntil-p.now, p.runQueue)
 	}
 }
@@ -236,7 +241,8 @@ type signal struct {
 }
 
 func (s *signal) set() {
-	if s.isSet = true; s.receiver != nil {
+	s.isSet = true
+	if s.receiver != nil {
 		s.receiver.wake()
 	}
 }

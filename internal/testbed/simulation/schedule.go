@@ -46,7 +46,8 @@ func (s *schedule) run(seed uint64) Result {
 	}
 	violation := s.runScenario(func(t *task) {
 		s.runFaults(t)
-		if s.endFaults(); s.waitForResults(t) && s.waitUntilReady(t) {
+		s.endFaults()
+		if s.waitForResults(t) && s.waitUntilReady(t) {
 			s.checkLiveness(t)
 			s.checkDurability(t)
 		}
@@ -92,7 +93,8 @@ func (s *schedule) sendRandomRequest() {
 		if draw == 0 {
 			q.Timeout = 200*time.Millisecond + s.drawDuration(queryTimeout)
 		}
-		if s.submitQuery(drawCoordinator(), q); draw == 1 { // a hedged request
+		s.submitQuery(drawCoordinator(), q)
+		if draw == 1 { // a hedged request
 			s.runDuringFaults(s.drawDuration(200*time.Millisecond), func() { s.submitQuery(drawCoordinator(), q) })
 		}
 	case draw < 7:

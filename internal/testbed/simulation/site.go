@@ -277,7 +277,8 @@ func (s *siteProcess) Append(payload []byte) error {
 }
 
 func (s *siteProcess) Sync() error {
-	if s.currentTask.sleep(s.drawSyncTime()); s.isDead {
+	s.currentTask.sleep(s.drawSyncTime())
+	if s.isDead {
 		return errTimeout
 	}
 	s.node.syncedCount = len(s.node.frames)

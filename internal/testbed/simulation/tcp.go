@@ -85,7 +85,8 @@ func (c *conn) transmitSegment(index int) (hasArrived bool) {
 		c.scheduleRetransmission((minRetransmissionTimeout + 2*delay) << c.timeoutCount)
 		return false
 	}
-	if sent.arrivalAt = c.now + delay + c.drawDuration(time.Millisecond); c.segments[0].arrivalAt == 0 {
+	sent.arrivalAt = c.now + delay + c.drawDuration(time.Millisecond)
+	if c.segments[0].arrivalAt == 0 {
 		c.scheduleRetransmission(5 * delay / 2) // The selective acknowledgement reveals the earlier loss.
 	}
 	c.timeoutCount = 0

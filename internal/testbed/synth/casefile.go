@@ -100,7 +100,8 @@ func appendRow(row []byte, patient *Patient, courseIndex int) []byte {
 	}
 	row = append(append(row, ','), course.Regimen...)
 	for _, day := range [...]timeline.Date{followUp.Start, followUp.NextTreatment, followUp.Death, followUp.LastContact, followUp.Report} {
-		if row = append(row, ','); day.IsKnown {
+		row = append(row, ',')
+		if day.IsKnown {
 			row = strconv.AppendInt(row, int64(day.First), 10)
 		}
 	}

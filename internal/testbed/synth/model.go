@@ -65,7 +65,8 @@ var getModel = sync.OnceValue(func() *patientModel {
 				use = offLabelUse
 			}
 			if effect, hasEffect := subtypeEffects[row.code]; hasEffect {
-				if use.responseRate = scaleOdds(use.responseRate, effect.oddsRatio); therapy == effect.therapy {
+				use.responseRate = scaleOdds(use.responseRate, effect.oddsRatio)
+				if therapy == effect.therapy {
 					use.weight *= effect.weightRatio
 				}
 			}
@@ -147,7 +148,8 @@ func (model *patientModel) drawBiomarkers(biomarkers []profile.Biomarker, cancer
 	}
 	draw := random.Float64()
 	for index := range cancerType.drivers {
-		if draw -= cancerType.drivers[index].probability; draw < 0 {
+		draw -= cancerType.drivers[index].probability
+		if draw < 0 {
 			add(&cancerType.drivers[index])
 			break
 		}
@@ -190,7 +192,8 @@ func drawWeightedIndex(random *rand.Rand, weights []float64) int {
 	}
 	draw := random.Float64() * total
 	for index, weight := range weights {
-		if draw -= weight; draw < 0 {
+		draw -= weight
+		if draw < 0 {
 			return index
 		}
 	}

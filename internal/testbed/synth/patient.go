@@ -211,7 +211,8 @@ func setPlantedPatient(patient *Patient, plantedIndex, courseIndex int) {
 	}
 	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], listRegimenUses(row.cancerType)[course.therapyIndex][0].drugs
 	// Every endpoint has the same outcome.
-	if patient.LastContactDay, patient.HasDied = meanResponderDuration, !course.isResponse(); patient.HasDied {
+	patient.LastContactDay, patient.HasDied = meanResponderDuration, !course.isResponse()
+	if patient.HasDied {
 		patient.LastContactDay = meanNonResponderDuration
 	}
 	patient.CancerType, patient.Stage = row.cancerType, "IV"

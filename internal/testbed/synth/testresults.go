@@ -65,7 +65,8 @@ func addTestResults(patient *Patient, uses *[therapyCount]therapyUse, random *ra
 		}
 		draw := random.Float64()
 		for _, candidate := range test.results {
-			if draw -= candidate.share; draw < 0 {
+			draw -= candidate.share
+			if draw < 0 {
 				addTestResult(patient, uses, profile.Biomarker{Gene: test.marker, Variant: candidate.result})
 				break
 			}

@@ -69,7 +69,8 @@ func BuildFile(t testing.TB, sheets ...Sheet) []byte {
 	entries, relationships := "", formatRelationship("strings", "sharedStrings", "sharedStrings.xml")+formatRelationship("styles", "styles", "/xl/styles.xml")
 	for index, sheet := range sheets {
 		id := fmt.Sprint("sheet", index+1)
-		if entries += fmt.Sprintf(`<sheet name=%q r:id=%q`, sheet.Name, id); sheet.State != "" {
+		entries += fmt.Sprintf(`<sheet name=%q r:id=%q`, sheet.Name, id)
+		if sheet.State != "" {
 			entries += fmt.Sprintf(" state=%q", sheet.State)
 		}
 		entries, relationships = entries+"/>", relationships+formatRelationship(id, "worksheet", "worksheets/"+id+".xml")
