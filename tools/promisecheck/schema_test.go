@@ -43,11 +43,14 @@ func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
 	}
 }
 
-func TestOnlyARefusalForBudgetMayHaveAWithheldBound(t *testing.T) {
-	for reason, isValid := range map[string]bool{"budget_exhausted": true, "requester_limit": false} {
-		body := fmt.Appendf(nil, `{"sites": [{"site": "s1", "state": "refused", "reason": %q, "catalog_bound": 10}]}`, reason)
-		if _, schemaErr, _ := decodePackets(body, []string{"s1"}); (schemaErr == nil) != isValid {
-			t.Errorf("reason %s: schema error = %v", reason, schemaErr)
+func TestUnheardSiteMayKeepItsWithheldBound(t *testing.T) {
+	for _, test := range []struct {
+		methodVersion, bound int
+		isValid              bool
+	}{{4, 10, true}, {4, 9, false}, {3, 10, false}} {
+		body := fmt.Appendf(nil, `{"method_version": %d, "sites": [{"site": "s1", "state": "missing", "reason": "late", "catalog_bound": %d}]}`, test.methodVersion, test.bound)
+		if _, schemaErr, _ := decodePackets(body, []string{"s1"}); (schemaErr == nil) != test.isValid {
+			t.Errorf("%+v: schema error = %v", test, schemaErr)
 		}
 	}
 }
