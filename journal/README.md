@@ -179,6 +179,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A seeded simulation of the whole cluster](cluster-simulation.md) | current |
 | [Checking every answer, and what the fault tests found](history-checker.md) | current |
 | [Fault and upgrade check of network version 4](fault-check-version-4.md) | current |
+| [Fault check of the entry tier, withheld packets and the guard's history](fault-check-entry-tier.md) | current |
 | [Fault check of regions, store recovery and follow-ups](fault-check-regions.md) | current |
 | [An independent check under faults](independent-fault-check.md) | current |
 | [The Go client under single faults](single-fault-runs.md) | current |

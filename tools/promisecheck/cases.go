@@ -17,6 +17,9 @@ import (
 // guardAllowance is the number of patients that the differencing guard is assumed to omit at an unheard site.
 const guardAllowance = 4
 
+// holderAllowance is the same for a check of a single site, since about 1 packet in 1,000 exceeds guardAllowance.
+const holderAllowance = 2 * guardAllowance
+
 // literalVariantPattern matches the variants of a profile that match only their own spelling in a synthetic case file.
 var literalVariantPattern = regexp.MustCompile(`^(|amp|fusion|[A-Z]\d+[A-Z*]|[A-Z]\d+_[A-Z]\d+del)$`)
 
@@ -200,8 +203,8 @@ func (c *caseComparison) compareAbstention(query *caseQuery, siteIndex int, site
 		c.statistics.WithheldPacketCount++
 		query.addUnheardSite(patientCount)
 	}
-	// Over several versions, the guard can omit more than guardAllowance.
-	if hasOneVersion && patientCount-guardAllowance > max(bound, patientFloor-1) {
+	// Over several versions, the guard can omit more than holderAllowance.
+	if hasOneVersion && patientCount-holderAllowance > max(bound, patientFloor-1) {
 		c.found.add("cases/holder", "%s: %s abstained with the bound %d, but has %d patients for %s", query.answer.QueryID, site, bound, patientCount, query.answer.Profile)
 	}
 }

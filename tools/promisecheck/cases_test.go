@@ -56,7 +56,7 @@ func TestCaseFileChecks(t *testing.T) {
 		change            evidenceChange
 		nonResponderCount int
 		excluded          []int
-		largerSite        string // has the patients of largerFile from the start
+		largerSite        string // has more patients than the guard can omit
 		withheldBound     int    // of site s3
 		expected          []string
 	}{
@@ -74,7 +74,7 @@ func TestCaseFileChecks(t *testing.T) {
 			directory := t.TempDir()
 			for site, patientCount := range map[string]int{"s0": 3, "s1": 3, "s2": 4, "s3": 2, "s4": 2} {
 				if site == test.largerSite {
-					patientCount = patientFloor + guardAllowance
+					patientCount = patientFloor + holderAllowance
 				}
 				writeCaseFile(t, directory, site, patientCount)
 			}
