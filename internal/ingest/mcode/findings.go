@@ -117,11 +117,12 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	named, _, exclusion := b.resolveTargets(item, read)
 	next.Cancers = b.selectCancers(named, next.Date)
-	if next.isGermline {
+	switch {
+	case next.isGermline:
 		next.Cancers, exclusion = b.Cancers, ""
-	} else if len(next.Cancers) == 0 {
+	case len(next.Cancers) == 0:
 		exclusion = reasonBeforeDiagnosis
-	} else if tissue == tissueOther {
+	case tissue == tissueOther:
 		exclusion = cmp.Or(exclusion, reasonOtherTissue)
 	}
 	exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion)
