@@ -10,7 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// TestStoredFormatsResume in testbed/endtoend migrates real files of format 2.
+// TestStoredFormatsResume in testbed/endtoend/formats migrates real files of format 2.
 
 func TestFormat2TherapiesAreNamedOnlyByTheirOwnList(t *testing.T) {
 	vocabulary := format2Definition[strings.Index(format2Definition, "\ntype ")+1:]

@@ -5,62 +5,63 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestBoardListIsSavedAndListed(t *testing.T) {
-	s := newShell(t)
-	s.startClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
-	s.writeFile("north", s.run("token issue --dir cluster --hospital north --subject lee"))
-	s.writeFile("south", s.run("token issue --dir cluster --hospital south --subject lee"))
+	s := harness.NewShell(t)
+	s.StartClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
+	s.WriteFile("north", s.Run("token issue --dir cluster --hospital north --subject lee"))
+	s.WriteFile("south", s.Run("token issue --dir cluster --hospital south --subject lee"))
 	const header, connection = "Label,Cancer type,Findings,Stage\n", " --cluster cluster --token-file north"
 
-	s.writeFile("board.csv", header+"A,LUAD,,\nB,LAUD,EGRF L858R,VII\n")
+	s.WriteFile("board.csv", header+"A,LUAD,,\nB,LAUD,EGRF L858R,VII\n")
 	for _, expected := range []string{"row 3, cancer_type", `did you mean "EGFR L858R"`, "row 3, stage"} {
-		s.requireFailure("query --file board.csv --query-id monday"+connection, expected)
+		s.RequireFailure("query --file board.csv --query-id monday"+connection, expected)
 	}
-	s.requireFailure("get monday-2"+connection, "no answer is saved")
+	s.RequireFailure("get monday-2"+connection, "no answer is saved")
 
-	s.writeFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
-	export := s.run("query --file board.csv --therapy-level class --csv --query-id monday" + connection)
+	s.WriteFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
+	export := s.Run("query --file board.csv --therapy-level class --csv --query-id monday" + connection)
 	records := require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
 	if len(records) != 3 || records[1][0] != "'=1+1" || records[2][0] != "'007" || records[2][4] != "insufficient_evidence" || !strings.Contains(records[2][6], "any EGFR exon19del") {
 		t.Errorf("the export is %q", records)
 	}
-	if repeated := s.run("query --file board.csv --therapy-level class --csv --query-id monday" + connection); repeated != export {
+	if repeated := s.Run("query --file board.csv --therapy-level class --csv --query-id monday" + connection); repeated != export {
 		t.Errorf("the same id gives another export:\n%s", repeated)
 	}
-	asked := s.run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --broaden --all-endpoints --query-id monday-3" + connection)
-	if read := s.run("get monday-3 --all" + connection); !strings.HasPrefix(asked, read) || !strings.Contains(read, "monday-3:variant_class:alive_12m") {
+	asked := s.Run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --broaden --all-endpoints --query-id monday-3" + connection)
+	if read := s.Run("get monday-3 --all" + connection); !strings.HasPrefix(asked, read) || !strings.Contains(read, "monday-3:variant_class:alive_12m") {
 		t.Errorf("query prints:\n%s\nget --all prints:\n%s", asked, read)
 	}
-	s.run("verify --cluster cluster monday-3:variant_class")
+	s.Run("verify --cluster cluster monday-3:variant_class")
 
-	s.waitForOutput("get --recent"+connection, "monday-3")
-	if list := s.run("get --recent --cluster cluster --token-file south"); strings.Contains(list, "monday") {
+	s.WaitForOutput("get --recent"+connection, "monday-3")
+	if list := s.Run("get --recent --cluster cluster --token-file south"); strings.Contains(list, "monday") {
 		t.Errorf("another hospital's list is:\n%s", list)
 	}
-	s.requireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
+	s.RequireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
 
 	// By default, a list is asked by regimen after its latest therapy, and by class too.
-	s.writeFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,2,erlotinib\n")
-	export = s.run("query --file board.csv --csv --query-id tuesday" + connection)
+	s.WriteFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,2,erlotinib\n")
+	export = s.Run("query --file board.csv --csv --query-id tuesday" + connection)
 	records = require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
-	relaxed, read := records[1][6], s.run("get tuesday-2 --all"+connection)
+	relaxed, read := records[1][6], s.Run("get tuesday-2 --all"+connection)
 	if !strings.Contains(records[1][1], "after erlotinib") || relaxed == "" || !strings.Contains(read, "exact profile: "+relaxed+" ---") {
 		t.Errorf("the export is %q, and get --all prints:\n%s", records, read)
 	}
-	s.run("verify --cluster cluster tuesday-2:variant_class")
-	s.run("verify --cluster cluster tuesday-2:variant_class:c")
-	s.waitForOutput("get --recent"+connection, "tuesday-2")
-	if list := s.run("get --recent" + connection); strings.Contains(list, "tuesday-2:") {
+	s.Run("verify --cluster cluster tuesday-2:variant_class")
+	s.Run("verify --cluster cluster tuesday-2:variant_class:c")
+	s.WaitForOutput("get --recent"+connection, "tuesday-2")
+	if list := s.Run("get --recent" + connection); strings.Contains(list, "tuesday-2:") {
 		t.Errorf("the recent answers include a further query:\n%s", list)
 	}
 
 	// An answer to another profile under a derived id is no part of the consultation.
-	s.run("query --cancer-type LUAD --query-id plain" + connection)
-	s.run("query --cancer-type PAAD --endpoint alive_12m --query-id plain:alive_12m" + connection)
-	if read := s.run("get plain --all" + connection); strings.Contains(read, "plain:alive_12m") {
+	s.Run("query --cancer-type LUAD --query-id plain" + connection)
+	s.Run("query --cancer-type PAAD --endpoint alive_12m --query-id plain:alive_12m" + connection)
+	if read := s.Run("get plain --all" + connection); strings.Contains(read, "plain:alive_12m") {
 		t.Errorf("get --all prints:\n%s", read)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -33,14 +34,14 @@ var (
 
 func runFaults(t *testing.T, clusterOptions localcluster.Options, options faultrun.Options) {
 	t.Helper()
-	c := startCluster(t, clusterOptions)
-	options.ScratchDirectory, options.Logf = filepath.Join(c.directory, "scratch"), t.Logf
+	c := harness.StartCluster(t, clusterOptions)
+	options.ScratchDirectory, options.Logf = filepath.Join(c.Directory, "scratch"), t.Logf
 	result, err := faultrun.Run(t.Context(), c.Cluster, options)
 	require.NoError(t, err)
 	t.Log(result)
 	require.NoError(t, result.Violations.Err())
 	if output, err := exec.CommandContext(t.Context(), "go", "run", "tolvera.example/oncopool/tools/promisecheck", "check",
-		"-cluster", filepath.Join(c.directory, manifest.FileName), result.HistoryFile).CombinedOutput(); err != nil {
+		"-cluster", filepath.Join(c.Directory, manifest.FileName), result.HistoryFile).CombinedOutput(); err != nil {
 		t.Errorf("promisecheck: %v\n%s", err, output)
 	}
 	for _, fault := range result.Faults {
@@ -54,7 +55,7 @@ func TestShortFaultSchedule(t *testing.T) {
 	faults, err := faultrun.FindFaults("kill-one-of-each", "pause-coordinator", "kill-region", "duplicate-id", "restore-site",
 		"import-version", "clone-site", "wipe-store", "kill-all-stores", "restore-store-in-cold-start")
 	require.NoError(t, err)
-	runFaults(t, newSmallOptions(), faultrun.Options{
+	runFaults(t, harness.NewSmallOptions(), faultrun.Options{
 		Faults: faults, Rate: 30, HoldDuration: time.Second, SettleDuration: 500 * time.Millisecond, Seed: 1, SampleShare: 1,
 	})
 }

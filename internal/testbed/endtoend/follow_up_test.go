@@ -19,6 +19,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -38,14 +39,14 @@ const (
 
 // TestFollowUpsCompleteOnce escalates queries while the sites of a region are down, and kills coordinators while they return.
 func TestFollowUpsCompleteOnce(t *testing.T) {
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	if *followUpLiveRate > 0 {
 		options.SiteCount, options.RegionCount, options.StoreCount, options.MaxRegionRTT = *followUpSiteCount, 4, 5, 80*time.Millisecond
 		options.Budget, options.HasBudget = 1e9, true
 	}
-	c := startCluster(t, options)
-	s := &shell{t: t, directory: c.directory}
-	token := strings.TrimSpace(s.run("token issue --dir . --hospital local --subject board --unlimited"))
+	c := harness.StartCluster(t, options)
+	s := &harness.Shell{T: t, Directory: c.Directory}
+	token := strings.TrimSpace(s.Run("token issue --dir . --hospital local --subject board --unlimited"))
 	apiClient := require.Value(client.New(client.Options{URLs: c.Manifest.ListAPIURLs(), Token: token}))
 	defer apiClient.CloseIdleConnections()
 	sites := c.Manifest.ListNodes("site")
@@ -54,9 +55,9 @@ func TestFollowUpsCompleteOnce(t *testing.T) {
 
 	var baseline load.Latency
 	if *followUpLiveRate > 0 {
-		c.measureLiveQueries("in the warm-up", 3, killInterval/2) // a cold baseline would hide a rise
-		stopKills := c.startKillingCoordinators()
-		baseline = c.measureLiveQueries("without follow-ups", 1, 4*killInterval)
+		measureLiveQueries(c, "in the warm-up", 3, killInterval/2) // a cold baseline would hide a rise
+		stopKills := startKillingCoordinators(c)
+		baseline = measureLiveQueries(c, "without follow-ups", 1, 4*killInterval)
 		stopKills()
 	}
 	for _, site := range sites {
@@ -71,16 +72,16 @@ func TestFollowUpsCompleteOnce(t *testing.T) {
 		}
 		return err
 	})
-	s.waitForOutput("get --cluster . first-0", "Follow-up of first-0: pending.")
+	s.WaitForOutput("get --cluster . first-0", "Follow-up of first-0: pending.")
 
 	for _, site := range sites {
 		require.NoError(t, c.StartNode(site.Name))
 	}
-	returnedAt, stopKills := time.Now(), c.startKillingCoordinators()
+	returnedAt, stopKills := time.Now(), startKillingCoordinators(c)
 	minDuration := time.Duration(*followUpCount) * time.Second / followUpRate
 	if *followUpLiveRate > 0 {
-		s.waitForOutput("query --cluster . --cancer-type LUAD --json", `"missing":[]`)
-		loaded := c.measureLiveQueries("with follow-ups", 2, max(minDuration.Truncate(killInterval), killInterval))
+		s.WaitForOutput("query --cluster . --cancer-type LUAD --json", `"missing":[]`)
+		loaded := measureLiveQueries(c, "with follow-ups", 2, max(minDuration.Truncate(killInterval), killInterval))
 		if baseline.P99 == nil || loaded.P99 == nil || *loaded.P99 > 1.1**baseline.P99 {
 			t.Errorf("the p99 of the live queries rose from %s to %s ms", baseline.FormatP99(), loaded.FormatP99())
 		}
@@ -104,7 +105,7 @@ func TestFollowUpsCompleteOnce(t *testing.T) {
 		return checkFollowUp(t.Context(), apiClient.StartAt(index+1), queryID, firstAnswers[index], states[index].QueryID)
 	})
 	// A second further answer would need another id, which the log of a returned site would show.
-	hashes, expectedHashes := s.readAuditedHashes(sites[0], "local/board"), map[string]bool{}
+	hashes, expectedHashes := readAuditedHashes(s, sites[0], "local/board"), map[string]bool{}
 	for _, state := range states {
 		delete(hashes, formatQueryHash(state.FirstQueryID)) // a relay also asks a site that returns just after the close
 		expectedHashes[formatQueryHash(state.QueryID)] = true
@@ -112,7 +113,7 @@ func TestFollowUpsCompleteOnce(t *testing.T) {
 	if len(hashes) != len(states) || !maps.Equal(hashes, expectedHashes) {
 		t.Errorf("site %s was asked under %d query ids, expected those of the %d follow-ups", sites[0].Name, len(hashes), len(states))
 	}
-	s.waitForOutput("get --cluster . first-0", states[0].QueryID)
+	s.WaitForOutput("get --cluster . first-0", states[0].QueryID)
 }
 
 func formatQueryHash(queryID string) string { return fmt.Sprintf("%x", wire.NewQueryHash(queryID)) }
@@ -150,8 +151,8 @@ func checkFollowUp(ctx context.Context, apiClient *client.Client, firstID string
 }
 
 // startKillingCoordinators kills one after the other, and restarts each before the next. stop returns the number of kills.
-func (c *testCluster) startKillingCoordinators() (stop func() int) {
-	ctx, cancel := context.WithCancel(c.t.Context())
+func startKillingCoordinators(c *harness.Cluster) (stop func() int) {
+	ctx, cancel := context.WithCancel(c.T.Context())
 	coordinators, killCount := c.Manifest.ListNodes("coordinator"), 0
 	wait := func(duration time.Duration) bool {
 		select {
@@ -174,23 +175,23 @@ func (c *testCluster) startKillingCoordinators() (stop func() int) {
 	})
 	stop = sync.OnceValue(func() int {
 		cancel()
-		require.NoError(c.t, killer.Wait())
+		require.NoError(c.T, killer.Wait())
 		return killCount
 	})
-	c.t.Cleanup(func() { stop() })
+	c.T.Cleanup(func() { stop() })
 	return stop
 }
 
-func (c *testCluster) measureLiveQueries(phase string, seed int, duration time.Duration) load.Latency {
+func measureLiveQueries(c *harness.Cluster, phase string, seed int, duration time.Duration) load.Latency {
 	commandLine := fmt.Sprintf("load --json --check-sample 0.02 --rate %d --duration %v --seed %d", *followUpLiveRate, duration, seed)
 	var report load.Report
-	require.NoError(c.t, json.Unmarshal(c.runCommand(strings.Fields(commandLine)...), &report))
-	c.t.Logf("live queries %s: %s, misses %v", phase, require.Value(json.Marshal(report.Overall)), report.Misses)
+	require.NoError(c.T, json.Unmarshal(c.RunCommand(strings.Fields(commandLine)...), &report))
+	c.T.Logf("live queries %s: %s, misses %v", phase, require.Value(json.Marshal(report.Overall)), report.Misses)
 	return report.Overall
 }
 
-func (s *shell) readAuditedHashes(site manifest.Node, requester string) map[string]bool {
-	export := s.run("site audit --requester " + requester + " --config " + site.ConfigFile)
+func readAuditedHashes(s *harness.Shell, site manifest.Node, requester string) map[string]bool {
+	export := s.Run("site audit --requester " + requester + " --config " + site.ConfigFile)
 	rows, hashes := require.Value(csv.NewReader(strings.NewReader(export)).ReadAll()), map[string]bool{}
 	for _, row := range rows[1:] {
 		hashes[row[slices.Index(rows[0], "query_hash")]] = true

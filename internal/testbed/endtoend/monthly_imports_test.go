@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/withholding"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -20,15 +21,15 @@ func TestMonthlyImportsUnderLoadAndCrashes(t *testing.T) {
 	if *importCount == 0 {
 		t.Skip("give -imports to run this test; -imports 60 takes about 2 minutes")
 	}
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.MaxCaseCount, options.HasBudget, options.Budget = 1000, true, int64(25**importCount)
-	c := startCluster(t, options)
+	c := harness.StartCluster(t, options)
 	// The sites' names do not follow their sizes.
 	network := require.Value(synth.NewNetwork(synth.Options(*c.Manifest.Synthetic)))
-	site := c.findNode(slices.MaxFunc(network.Sites, func(a, b synth.Site) int { return a.CaseCount - b.CaseCount }).Name)
+	site := c.FindNode(slices.MaxFunc(network.Sites, func(a, b synth.Site) int { return a.CaseCount - b.CaseCount }).Name)
 	result, err := faultrun.Run(t.Context(), c.Cluster, faultrun.Options{
 		Faults: faultrun.ListMonthlyImports(site, *importCount), Rate: 15, HoldDuration: 300 * time.Millisecond, SettleDuration: 200 * time.Millisecond,
-		Seed: *seed, SampleShare: 1, ScratchDirectory: filepath.Join(c.directory, "scratch"), Logf: t.Logf,
+		Seed: *seed, SampleShare: 1, ScratchDirectory: filepath.Join(c.Directory, "scratch"), Logf: t.Logf,
 	})
 	require.NoError(t, err)
 	require.NoError(t, result.Violations.Err())

@@ -8,17 +8,18 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestLoadCommandFollowsFloorsAndWithdrawals(t *testing.T) {
-	c := startCluster(t, newSmallOptions())
+	c := harness.StartCluster(t, harness.NewSmallOptions())
 	sites := c.Manifest.ListNodes(manifest.RoleSite)
 	runOfficerCommand := func(site manifest.Node, arguments ...string) {
 		t.Helper()
-		command := exec.CommandContext(t.Context(), *executable, append([]string{"site", "--config", site.ConfigFile}, arguments...)...)
+		command := exec.CommandContext(t.Context(), *harness.Executable, append([]string{"site", "--config", site.ConfigFile}, arguments...)...)
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("site %v: %v\n%s", arguments, err, output)
 		}
@@ -42,7 +43,7 @@ func TestLoadCommandFollowsFloorsAndWithdrawals(t *testing.T) {
 	runOfficerCommand(sites[2], "floor", "3")
 
 	var report load.Report // runCommand fails on a violation
-	require.NoError(t, json.Unmarshal(c.runCommand("load", "--rate", "200", "--duration", "2s", "--json"), &report))
+	require.NoError(t, json.Unmarshal(c.RunCommand("load", "--rate", "200", "--duration", "2s", "--json"), &report))
 	if check := report.Check; check.VerifiedCount == 0 || !check.HasCaseFiles || len(check.Notes) != 3 || strings.Count(strings.Join(check.Notes, ""), "its own floor") != 3 {
 		t.Errorf("expected a comparison with the case files and a note on 3 sites, got %+v", check)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"
@@ -18,7 +19,7 @@ import (
 )
 
 func TestRareVariantAtThreeSmallSites(t *testing.T) {
-	c := startCluster(t, newSmallOptions())
+	c := harness.StartCluster(t, harness.NewSmallOptions())
 	network, err := synth.NewNetwork(synth.Options(*c.Manifest.Synthetic))
 	require.NoError(t, err)
 	planted := network.Planted[0]
@@ -29,33 +30,33 @@ func TestRareVariantAtThreeSmallSites(t *testing.T) {
 			t.Fatalf("%s: expected %s from %v, got %+v", condition, planted.Therapy, planted.Sites, answer)
 		}
 	}
-	requireSuggestion("all holders up", c.submit(planted.Profile))
+	requireSuggestion("all holders up", c.Submit(planted.Profile))
 
 	require.NoError(t, c.SignalNode(t.Context(), holder, syscall.SIGSTOP))
 	resumed := make(chan error)
 	time.AfterFunc(time.Second, func() { resumed <- c.SignalNode(t.Context(), holder, syscall.SIGCONT) })
-	answer := c.submit(planted.Profile)
+	answer := c.Submit(planted.Profile)
 	require.NoError(t, <-resumed)
 	requireSuggestion("one holder a second late", answer)
 
 	require.NoError(t, c.SignalNode(t.Context(), holder, syscall.SIGKILL))
-	answer = c.submit(planted.Profile)
+	answer = c.Submit(planted.Profile)
 	isNamed := slices.ContainsFunc(answer.Missing, func(site history.AbsentSite) bool { return site.Site == holder && site.MayHoldCases })
 	if answer.Message != "insufficient evidence, escalate" || !isNamed || !slices.Contains(answer.Reasons, "evidence_coverage") {
 		t.Fatalf("%s offline: expected an escalation that names it, got %+v", holder, answer)
 	}
 
 	require.NoError(t, c.StartNode(holder))
-	require.NoError(t, faultrun.WaitUntilReady(t.Context(), c.findNode(holder)))
-	requireSuggestion("the holder restarted", c.submit(planted.Profile))
-	c.checkHistory()
+	require.NoError(t, faultrun.WaitUntilReady(t.Context(), c.FindNode(holder)))
+	requireSuggestion("the holder restarted", c.Submit(planted.Profile))
+	c.CheckHistory()
 }
 
 func TestConcurrentNarrowQueriesExhaustASmallBudgetWithoutOverspending(t *testing.T) {
 	const budget, clientCount, queriesPerClient = 100, 16, 25
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.HasBudget, options.Budget = true, budget
-	c := startCluster(t, options)
+	c := harness.StartCluster(t, options)
 
 	traffic := synth.NewTraffic(1)
 	var group sync.WaitGroup
@@ -68,14 +69,14 @@ func TestConcurrentNarrowQueriesExhaustASmallBudgetWithoutOverspending(t *testin
 		}
 		group.Go(func() {
 			for _, query := range profiles {
-				c.submit(query)
+				c.Submit(query)
 			}
 		})
 	}
 	group.Wait()
 
 	refusedCount := 0
-	for _, verdict := range c.checkHistory().Verdicts {
+	for _, verdict := range c.CheckHistory().Verdicts {
 		if verdict.IsRefused {
 			refusedCount++
 		}
@@ -99,11 +100,11 @@ func TestConcurrentNarrowQueriesExhaustASmallBudgetWithoutOverspending(t *testin
 
 func TestLoadCommandChecksEveryAnswer(t *testing.T) {
 	const queryCount = 100
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.StallProbability, options.MaxRegionRTT = 0.01, 20*time.Millisecond
-	c := startCluster(t, options)
+	c := harness.StartCluster(t, options)
 	var report load.Report
-	require.NoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json"), &report))
+	require.NoError(t, json.Unmarshal(c.RunCommand("load", "--rate", "50", "--duration", "2s", "--json"), &report))
 	if report.Overall.Count != queryCount || report.Overall.MissCount > 0 || report.SuggestionCount == 0 || report.EscalationCount == 0 {
 		t.Errorf("expected %d queries with no miss and both statuses, got %+v", queryCount, report)
 	}
@@ -117,9 +118,9 @@ func TestLoadCommandChecksEveryAnswer(t *testing.T) {
 
 func TestLoadCommandChecksRegimensAndRefinements(t *testing.T) {
 	const queryCount = 100
-	c := startCluster(t, newSmallOptions())
+	c := harness.StartCluster(t, harness.NewSmallOptions())
 	var report load.Report
-	require.NoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json",
+	require.NoError(t, json.Unmarshal(c.RunCommand("load", "--rate", "50", "--duration", "2s", "--json",
 		"--regimen-share", "0.7", "--after-share", "0.3", "--ecog-share", "0.2"), &report))
 	if check := report.Check; check.VerifiedCount != queryCount || !check.HasCaseFiles || report.Overall.MissCount > 0 || report.SuggestionCount == 0 {
 		t.Errorf("expected %d answers compared with the case files, no miss and a suggestion, got %+v and %+v", queryCount, report, check)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -17,8 +18,8 @@ type caseFile struct {
 	rows    []string
 }
 
-func (s *shell) readCaseFile(name string) caseFile {
-	lines := strings.FieldsFunc(string(require.Value(os.ReadFile(s.getPath(name)))), func(r rune) bool { return r == '\n' || r == '\r' })
+func readCaseFile(s *harness.Shell, name string) caseFile {
+	lines := strings.FieldsFunc(string(require.Value(os.ReadFile(s.GetPath(name)))), func(r rune) bool { return r == '\n' || r == '\r' })
 	return caseFile{strings.Split(lines[0], ","), lines[1:]}
 }
 
@@ -45,19 +46,19 @@ func reverseText(text string) string {
 
 // checkRefreshes starts a cluster on cases/ in which one site lacks its last tenth of rows. It imports
 // the complete export, and then damaged ones: without each of lostColumns, inverted, and doubled.
-func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...string) {
+func checkRefreshes(s *harness.Shell, region, site, queryFlags string, lostColumns ...string) {
 	path := "cases/" + region + "/" + site + ".csv"
-	complete := s.readCaseFile(path)
-	require.NoError(s.t, os.Remove(s.getPath(path)))
-	s.writeFile(path, caseFile{complete.columns, complete.rows[:len(complete.rows)*9/10]}.format())
-	_, cluster := s.startClusterUp("--cases cases --stores 3")
+	complete := readCaseFile(s, path)
+	require.NoError(s.T, os.Remove(s.GetPath(path)))
+	s.WriteFile(path, caseFile{complete.columns, complete.rows[:len(complete.rows)*9/10]}.format())
+	_, cluster := s.StartClusterUp("--cases cases --stores 3")
 	queryPackets := func() []client.Packet {
-		answer := s.submitQuery(queryFlags)
-		if slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.MayHoldCases && !isOmitted(answer, site) }) ||
+		answer := s.SubmitQuery(queryFlags)
+		if slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.MayHoldCases && !harness.IsOmitted(answer, site) }) ||
 			len(answer.Ranking)+len(answer.Unranked) == 0 {
-			s.t.Fatalf("the answer lacks a site or has no figures: %+v", answer)
+			s.T.Fatalf("the answer lacks a site or has no figures: %+v", answer)
 		}
-		return s.listSentPackets(cluster, answer)
+		return s.ListSentPackets(cluster, answer)
 	}
 	countPatients := func(packets []client.Packet) (patientCount int) {
 		for _, packet := range packets {
@@ -67,20 +68,20 @@ func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...s
 	}
 	importCommand := "site import refresh.csv --config cluster/nodes/" + site + "/node.toml"
 	earlierCount := countPatients(queryPackets())
-	s.writeFile("refresh.csv", complete.format())
-	s.run(importCommand)
+	s.WriteFile("refresh.csv", complete.format())
+	s.Run(importCommand)
 	expected := queryPackets()
-	s.t.Logf("the grown export raises the answer from %d to %d patients at %d sites", earlierCount, countPatients(expected), len(expected))
+	s.T.Logf("the grown export raises the answer from %d to %d patients at %d sites", earlierCount, countPatients(expected), len(expected))
 	if countPatients(expected) <= earlierCount {
-		s.t.Error("the grown export added no patient to the answer")
+		s.T.Error("the grown export added no patient to the answer")
 	}
 
 	checkHeld := func(damaged caseFile, flag string) {
-		s.t.Helper()
-		s.writeFile("refresh.csv", damaged.format())
-		s.requireFailure(importCommand, flag)
+		s.T.Helper()
+		s.WriteFile("refresh.csv", damaged.format())
+		s.RequireFailure(importCommand, flag)
 		if !reflect.DeepEqual(queryPackets(), expected) {
-			s.t.Error("a held export changed the packets")
+			s.T.Error("a held export changed the packets")
 		}
 	}
 	doubled := caseFile{complete.columns, slices.Concat(complete.rows, complete.editColumn("patient_id", reverseText).rows)}
@@ -89,20 +90,20 @@ func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...s
 	for _, column := range lostColumns {
 		checkHeld(complete.editColumn(column, func(string) string { return "" }), "--confirm-changes")
 	}
-	s.run(importCommand + " --confirm-changes")
+	s.Run(importCommand + " --confirm-changes")
 	if reflect.DeepEqual(queryPackets(), expected) {
-		s.t.Error("the confirmed export did not change the packets")
+		s.T.Error("the confirmed export did not change the packets")
 	}
-	s.writeFile("refresh.csv", complete.format())
-	if report := s.run(importCommand + " --confirm-changes"); !strings.Contains(report, "no new data") {
-		s.t.Errorf("the report of an earlier export is:\n%s", report)
+	s.WriteFile("refresh.csv", complete.format())
+	if report := s.Run(importCommand + " --confirm-changes"); !strings.Contains(report, "no new data") {
+		s.T.Errorf("the report of an earlier export is:\n%s", report)
 	}
 }
 
 func TestDamagedRefreshIsHeld(t *testing.T) {
-	s := newShell(t)
-	s.run("synth --out cases --sites 5 --regions 1 --max-cases 2000")
-	s.checkRefreshes("r01", "r01-s001", "--biomarker TP53", "stage", "biomarkers")
+	s := harness.NewShell(t)
+	s.Run("synth --out cases --sites 5 --regions 1 --max-cases 2000")
+	checkRefreshes(s, "r01", "r01-s001", "--biomarker TP53", "stage", "biomarkers")
 }
 
 func TestDamagedRefreshOfTCGACoursesIsHeld(t *testing.T) {
@@ -110,7 +111,7 @@ func TestDamagedRefreshOfTCGACoursesIsHeld(t *testing.T) {
 	if _, err := os.Stat(casesDirectory); err != nil {
 		t.Skipf("the TCGA course files are not available: %v", err)
 	}
-	s := newShell(t)
-	require.NoError(t, os.CopyFS(s.getPath("cases"), os.DirFS(casesDirectory)))
-	s.checkRefreshes("r0", "university-of-pittsburgh", "--biomarker TP53 --endpoint no_next_treatment_6m", "next_treatment_day", "death_day", "last_contact_day", "biomarkers")
+	s := harness.NewShell(t)
+	require.NoError(t, os.CopyFS(s.GetPath("cases"), os.DirFS(casesDirectory)))
+	checkRefreshes(s, "r0", "university-of-pittsburgh", "--biomarker TP53 --endpoint no_next_treatment_6m", "next_treatment_day", "death_day", "last_contact_day", "biomarkers")
 }

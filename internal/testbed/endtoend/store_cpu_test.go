@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -31,9 +32,9 @@ const (
 // coordinator, and reports the CPU time of the five together. Pass -benchtime 1x.
 func BenchmarkStoreCPU(b *testing.B) {
 	values := createDistinctValues(b)
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.RegionCount, options.StoreCount, options.MaxRegionRTT = 5, 5, 0
-	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *executable, Progress: b.Output()})
+	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *harness.Executable, Progress: b.Output()})
 	require.NoError(b, err)
 	b.Cleanup(cluster.Stop)
 	clients := make([]kv.Client, max(1, *storeSaveRate/savesPerClient))

@@ -27,6 +27,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/storeclient"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -51,9 +52,9 @@ const (
 // re-reads from restarted nodes, and new writes while one node is replaced. Pass -benchtime 1x.
 func BenchmarkStoreHistory(b *testing.B) {
 	source := newAnswerSource(b, *historySiteCount)
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.RegionCount, options.StoreCount, options.MaxRegionRTT = 5, 5, storeRoundTrip
-	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *executable, Progress: b.Output()})
+	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *harness.Executable, Progress: b.Output()})
 	require.NoError(b, err)
 	b.Cleanup(cluster.Stop)
 	stores := cluster.Manifest.ListNodes(manifest.RoleStore)

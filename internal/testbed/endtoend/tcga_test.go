@@ -7,6 +7,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/oracle"
@@ -37,7 +38,7 @@ func TestTCGAPacketsMatchTheReferenceCounts(t *testing.T) {
 	}
 	options := localcluster.NewOptions()
 	options.CasesDir, options.TherapiesFile, options.StoreCount = tcgaDirectory+"/cases", tcgaDirectory+"/therapies.txt", 3
-	c := startCluster(t, options)
+	c := harness.StartCluster(t, options)
 	check, err := (&load.Target{Manifest: c.Manifest}).NewCheckOptions()
 	require.NoError(t, err)
 	var sites []*oracle.Cases
@@ -70,11 +71,11 @@ func TestTCGAPacketsMatchTheReferenceCounts(t *testing.T) {
 				t.Errorf("%s, %s: the oracle counts %v, expected %v", reference.profile.Key(), name, sums, expected)
 			}
 		}
-		answer := c.submit(reference.profile)
+		answer := c.Submit(reference.profile)
 		t.Logf("%s: %s %v from %d sites, %d missing", reference.profile.Key(), answer.Status, answer.Ranking, len(answer.Included), len(answer.Missing))
 		if (len(answer.Included) == 0) != (reference.siteCount == 0) || reference.siteCount == 0 && answer.IsSuggestion() {
 			t.Errorf("%s: %d holders, but the answer is %+v", reference.profile.Key(), reference.siteCount, answer)
 		}
 	}
-	t.Logf("the differencing guard omits %.1f%% of the matching patients", 100*c.checkHistory().OmittedShare)
+	t.Logf("the differencing guard omits %.1f%% of the matching patients", 100*c.CheckHistory().OmittedShare)
 }

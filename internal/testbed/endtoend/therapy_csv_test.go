@@ -9,15 +9,16 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
-	s := newShell(t)
-	s.startClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
+	s := harness.NewShell(t)
+	s.StartClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
 	// readColumns returns the cells of the named columns of each row, joined by "|".
 	readColumns := func(commandLine, columns string) (rows []string) {
-		text := strings.TrimPrefix(s.run(commandLine+" --cluster cluster --therapy-csv"), "\ufeff")
+		text := strings.TrimPrefix(s.Run(commandLine+" --cluster cluster --therapy-csv"), "\ufeff")
 		records := require.Value(csv.NewReader(strings.NewReader(text)).ReadAll())
 		for _, record := range records[1:] {
 			var cells []string
@@ -32,7 +33,7 @@ func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
 	const columns = "query_id therapy suggested rate lower upper patient_count site_count unranked_reason"
 	actual := readColumns("query --cancer-type LUAD --query-id 007", columns)
 	var answer client.Answer
-	require.NoError(t, json.Unmarshal([]byte(s.run("get 007 --json --cluster cluster")), &answer))
+	require.NoError(t, json.Unmarshal([]byte(s.Run("get 007 --json --cluster cluster")), &answer))
 	var expected []string
 	for _, row := range slices.Concat(answer.Ranking, answer.Unranked) {
 		suggested := map[bool]string{true: "yes", false: "no"}[slices.Contains(answer.LeadingSet, row.Therapy)]
@@ -42,7 +43,7 @@ func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
 	require.Equal(t, fmt.Sprint(actual), fmt.Sprint(expected))
 	require.Equal(t, fmt.Sprint(readColumns("get 007", columns)), fmt.Sprint(expected))
 
-	s.writeFile("board.csv", "Label,Cancer type,Findings\n=1+1,LUAD,EGFR L747_A755delinsSKG\n")
+	s.WriteFile("board.csv", "Label,Cancer type,Findings\n=1+1,LUAD,EGFR L747_A755delinsSKG\n")
 	const listCommand = "query --file board.csv --therapy-level class --query-id monday"
 	rows := readColumns(listCommand, "label relaxed status therapy")
 	require.Equal(t, rows[0], "'=1+1||insufficient_evidence|")

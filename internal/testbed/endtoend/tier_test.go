@@ -7,25 +7,26 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestCoordinatorThatIsNoEntryServesEveryRequest(t *testing.T) {
-	options := newSmallOptions()
+	options := harness.NewSmallOptions()
 	options.SiteCount, options.RegionCount = 8, 4
-	c := startCluster(t, options)
+	c := harness.StartCluster(t, options)
 	entryNames := []string{"r01-c1", "r02-c1"}
 	require.NoError(t, config.EditNetwork(c.Manifest.NetworkFile, func(network *config.Network) error {
 		network.Entries = entryNames
 		return nil
 	}))
 	// A region's first coordinator is the last to become an entry.
-	apiClient := require.Value(client.New(client.Options{URLs: []string{c.findNode("r03-c0").APIURL}, Token: c.Manifest.Tokens.Clinician}))
+	apiClient := require.Value(client.New(client.Options{URLs: []string{c.FindNode("r03-c0").APIURL}, Token: c.Manifest.Tokens.Clinician}))
 	defer apiClient.CloseIdleConnections()
 	requireEntry := func(isExpected func(entryName string) bool) {
 		t.Helper()
-		if !pollUntil(func() bool {
+		if !harness.PollUntil(func() bool {
 			view, err := apiClient.GetStatus(t.Context())
 			return err == nil && isExpected(view.Coordinator) && !slices.ContainsFunc(view.Sites, func(site client.SiteStatus) bool { return !site.Online })
 		}) {
@@ -34,7 +35,7 @@ func TestCoordinatorThatIsNoEntryServesEveryRequest(t *testing.T) {
 		response := require.Value(apiClient.Submit(t.Context(), client.Query{Profile: client.Profile{CancerType: "LUAD"}}))
 		saved := require.Value(response.DecodeAnswer())
 		require.Equal(t, len(saved.Included)+len(saved.Abstained)+len(saved.Missing), len(c.Manifest.ListNodes(manifest.RoleSite)))
-		c.runCommand("verify", "--attest", saved.QueryID)
+		c.RunCommand("verify", "--attest", saved.QueryID)
 	}
 	requireEntry(func(name string) bool { return slices.Contains(entryNames, name) })
 	for _, name := range entryNames {

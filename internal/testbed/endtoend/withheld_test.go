@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 )
 
@@ -26,18 +27,18 @@ func formatStagedCases(site string, patientCounts ...int) string {
 }
 
 func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
-	s := newShell(t)
+	s := harness.NewShell(t)
 	for index := range 3 {
 		name := fmt.Sprint("center-", index)
-		s.writeFile(fmt.Sprintf("cases/r%d/%s.csv", index%2, name), formatStagedCases(name, 40, 2100+300*index, 500+100*index))
+		s.WriteFile(fmt.Sprintf("cases/r%d/%s.csv", index%2, name), formatStagedCases(name, 40, 2100+300*index, 500+100*index))
 	}
-	s.writeFile("cases/r1/small.csv", formatStagedCases("small", 3, 4, 6))
+	s.WriteFile("cases/r1/small.csv", formatStagedCases("small", 3, 4, 6))
 	options := localcluster.NewOptions()
-	options.CasesDir, options.StoreCount = s.getPath("cases"), 3
-	c := startCluster(t, options)
-	s.directory = c.directory
+	options.CasesDir, options.StoreCount = s.GetPath("cases"), 3
+	c := harness.StartCluster(t, options)
+	s.Directory = c.Directory
 	sumMetric := func(role, name string) (sum float64) {
-		for series, text := range c.scrapeMetrics(role) {
+		for series, text := range c.ScrapeMetrics(role) {
 			if value, err := strconv.ParseFloat(text, 64); err == nil && strings.HasPrefix(series, name) {
 				sum += value
 			}
@@ -46,53 +47,53 @@ func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
 	}
 	const spentMetric, secondRoundMetric = `oncopool_site_budget_spent_points{instance="small"`, "oncopool_second_round_queries_total"
 
-	common := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
+	common := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
 	if !common.IsSuggestion() || common.WithheldSiteCount != 1 || !slices.Equal(common.Abstained, []string{"small"}) || common.Coverage.Site != 1 || common.Coverage.Evidence != 0.95 {
 		t.Fatalf("the common profile has the answer %+v, expected a suggestion for which the small site withheld", common)
 	}
 	if spent, count := sumMetric("site", spentMetric), sumMetric("coordinator", secondRoundMetric); spent+count != 0 {
 		t.Errorf("the common profile cost %v points and %v second round trips", spent, count)
 	}
-	if packets := s.run("get --cluster . --packets " + common.QueryID); !strings.Contains(packets, `"withheld":[{"site":"small","bound":4}]`) {
+	if packets := s.Run("get --cluster . --packets " + common.QueryID); !strings.Contains(packets, `"withheld":[{"site":"small","bound":4}]`) {
 		t.Errorf("the packets document lacks the bound:\n%s", packets)
 	}
 
 	// The coarse catalog has no stages, so only the replies show that this profile is rare.
-	rare := c.submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
+	rare := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
 	if len(rare.Included) != 4 || rare.ClosedBy != "complete" || sumMetric("site", spentMetric) != 10 || sumMetric("coordinator", secondRoundMetric) != 1 {
 		t.Errorf("the rare profile has the answer %+v, expected all sites after one second round trip", rare)
 	}
 	for _, queryID := range []string{common.QueryID, rare.QueryID} {
-		output := s.run("verify --cluster . --attest " + queryID)
+		output := s.Run("verify --cluster . --attest " + queryID)
 		namesWithheld := strings.Contains(output, "withheld: 1 of 4 sites, with at most 4 patients")
 		if !strings.Contains(output, "attested: 4 of 4 sites") || namesWithheld != (queryID == common.QueryID) {
 			t.Errorf("verify --attest printed:\n%s", output)
 		}
 	}
-	c.checkHistory()
+	c.CheckHistory()
 
 	// The exhausted site replays its paid packet after an import that enlarges it.
-	siteFlag := " --config " + c.findNode("small").ConfigFile
-	s.run("site budget --limit 10" + siteFlag)
-	s.writeFile("next.csv", formatStagedCases("small", 9, 4, 6))
-	s.run("site import next.csv" + siteFlag)
-	replayed := c.submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
+	siteFlag := " --config " + c.FindNode("small").ConfigFile
+	s.Run("site budget --limit 10" + siteFlag)
+	s.WriteFile("next.csv", formatStagedCases("small", 9, 4, 6))
+	s.Run("site import next.csv" + siteFlag)
+	replayed := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "III"})
 	if len(replayed.Included) != 4 || replayed.Included[3].EvidenceVersion != 1 {
 		t.Errorf("after the import the answer is %+v, expected the paid packet of evidence version 1", replayed)
 	}
-	if output := s.run("verify --cluster . --attest " + replayed.QueryID); !strings.Contains(output, "attested: 4 of 4 sites") {
+	if output := s.Run("verify --cluster . --attest " + replayed.QueryID); !strings.Contains(output, "attested: 4 of 4 sites") {
 		t.Errorf("verify --attest of the replay printed:\n%s", output)
 	}
-	if exhausted := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"}); !exhausted.IsSuggestion() || exhausted.WithheldSiteCount != 1 {
+	if exhausted := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "IV"}); !exhausted.IsSuggestion() || exhausted.WithheldSiteCount != 1 {
 		t.Errorf("the exhausted site gives the common profile the answer %+v", exhausted)
 	}
 
 	// A packet that an import leaves unchanged is sent, and attested, under the new evidence version.
-	center := " --config " + c.findNode("center-0").ConfigFile
-	s.writeFile("next.csv", formatStagedCases("center-0", 40, 2100, 510))
-	s.run("site import next.csv" + center)
-	renumbered := c.submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
-	if output := s.run("verify --cluster . --attest " + renumbered.QueryID); renumbered.Included[0].EvidenceVersion != 2 || !strings.Contains(output, "attested: 4 of 4 sites") {
+	center := " --config " + c.FindNode("center-0").ConfigFile
+	s.WriteFile("next.csv", formatStagedCases("center-0", 40, 2100, 510))
+	s.Run("site import next.csv" + center)
+	renumbered := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "IV"})
+	if output := s.Run("verify --cluster . --attest " + renumbered.QueryID); renumbered.Included[0].EvidenceVersion != 2 || !strings.Contains(output, "attested: 4 of 4 sites") {
 		t.Errorf("verify --attest of %+v printed:\n%s", renumbered.Included, output)
 	}
 }

@@ -1,4 +1,4 @@
-package endtoend
+package harness
 
 import (
 	"crypto/sha256"
@@ -22,17 +22,17 @@ import (
 
 const maxRepeatCount = 5
 
-// isOmitted reports whether answer closed before its deadline without the reply of site.
-func isOmitted(answer client.Answer, site client.UnheardSite) bool {
+// IsOmitted reports whether answer closed before its deadline without the reply of site.
+func IsOmitted(answer client.Answer, site client.UnheardSite) bool {
 	return site.Reason == evidence.ReasonLate.String() && answer.ClosedBy != gather.ClosedByDeadline
 }
 
 // waitForAuditedPacket returns the packet that site sent for queryID, without the counts per therapy, which the audit log lacks.
-func (s *shell) waitForAuditedPacket(site, configFile, queryID string) (packet client.Packet) {
-	s.t.Helper()
+func (s *Shell) waitForAuditedPacket(site, configFile, queryID string) (packet client.Packet) {
+	s.T.Helper()
 	digest := sha256.Sum256([]byte(queryID))
-	if !pollUntil(func() bool {
-		rows := require.Value(csv.NewReader(strings.NewReader(s.run("site audit --config " + configFile))).ReadAll())
+	if !PollUntil(func() bool {
+		rows := require.Value(csv.NewReader(strings.NewReader(s.Run("site audit --config " + configFile))).ReadAll())
 		for _, row := range rows[1:] {
 			if getCell := func(column string) string { return row[slices.Index(rows[0], column)] }; getCell("query_hash") == fmt.Sprintf("%x", digest[:16]) {
 				packet = client.Packet{Site: site, ReleaseID: getCell("release_id"), PatientCount: require.Value(strconv.Atoi(getCell("patient_count")))}
@@ -41,38 +41,38 @@ func (s *shell) waitForAuditedPacket(site, configFile, queryID string) (packet c
 		}
 		return false
 	}) {
-		s.t.Fatalf("answer %s omits site %s, whose audit log has no packet for it", queryID, site)
+		s.T.Fatalf("answer %s omits site %s, whose audit log has no packet for it", queryID, site)
 	}
-	s.t.Logf("answer %s omits site %s, which replied late", queryID, site)
+	s.T.Logf("answer %s omits site %s, which replied late", queryID, site)
 	return packet
 }
 
 // waitForIncludingAnswer repeats the query of omitting under new ids, and returns the first answer that includes site.
-func (s *shell) waitForIncludingAnswer(site string, omitting client.Answer) (including client.Answer) {
-	s.t.Helper()
+func (s *Shell) waitForIncludingAnswer(site string, omitting client.Answer) (including client.Answer) {
+	s.T.Helper()
 	commandLine, _ := s.queryCommands.Load(omitting.QueryID)
 	for range maxRepeatCount {
-		if including = s.runQuery(commandLine.(string)); slices.ContainsFunc(including.Included, func(included client.IncludedSite) bool { return included.Site == site }) {
+		if including = s.RunQuery(commandLine.(string)); slices.ContainsFunc(including.Included, func(included client.IncludedSite) bool { return included.Site == site }) {
 			return including
 		}
 	}
-	s.t.Fatalf("site %s is in none of %d repeats of query %s", site, maxRepeatCount, omitting.QueryID)
+	s.T.Fatalf("site %s is in none of %d repeats of query %s", site, maxRepeatCount, omitting.QueryID)
 	return including
 }
 
-func (s *shell) readPackets(cluster *manifest.Manifest, answer client.Answer) []client.Packet {
-	s.t.Helper()
+func (s *Shell) readPackets(cluster *manifest.Manifest, answer client.Answer) []client.Packet {
+	s.T.Helper()
 	var document client.Packets
-	require.NoError(s.t, json.Unmarshal([]byte(s.readQuery(cluster, answer.QueryID, "").Packets), &document))
+	require.NoError(s.T, json.Unmarshal([]byte(s.ReadQuery(cluster, answer.QueryID, "").Packets), &document))
 	return document.Packets
 }
 
-// listSentPackets returns the packets of answer and those of the sites that it omits, sorted by site.
-func (s *shell) listSentPackets(cluster *manifest.Manifest, answer client.Answer) []client.Packet {
-	s.t.Helper()
+// ListSentPackets returns the packets of answer and those of the sites that it omits, sorted by site.
+func (s *Shell) ListSentPackets(cluster *manifest.Manifest, answer client.Answer) []client.Packet {
+	s.T.Helper()
 	packets := s.readPackets(cluster, answer)
 	for _, site := range answer.Missing {
-		if !isOmitted(answer, site) || !site.MayHoldCases {
+		if !IsOmitted(answer, site) || !site.MayHoldCases {
 			continue
 		}
 		audited := s.waitForAuditedPacket(site.Site, "cluster/nodes/"+site.Site+"/node.toml", answer.QueryID)
@@ -81,7 +81,7 @@ func (s *shell) listSentPackets(cluster *manifest.Manifest, answer client.Answer
 			return packet.Site == site.Site && packet.ReleaseID == audited.ReleaseID && packet.PatientCount == audited.PatientCount
 		})
 		if index < 0 {
-			s.t.Fatalf("the audit log has packet %+v, but a repeat of the query has %+v", audited, delivered)
+			s.T.Fatalf("the audit log has packet %+v, but a repeat of the query has %+v", audited, delivered)
 		}
 		packets = append(packets, delivered[index])
 	}
@@ -89,15 +89,15 @@ func (s *shell) listSentPackets(cluster *manifest.Manifest, answer client.Answer
 	return packets
 }
 
-// splitSites returns the sorted names of the enrolled sites that sent a packet for answer, and of those that it lists as
+// SplitSites returns the sorted names of the enrolled sites that sent a packet for answer, and of those that it lists as
 // missing for another cause. silentSites are known to send none.
-func (s *shell) splitSites(answer client.Answer, silentSites []string) (senders, missing []string) {
-	s.t.Helper()
+func (s *Shell) SplitSites(answer client.Answer, silentSites []string) (senders, missing []string) {
+	s.T.Helper()
 	for _, site := range answer.Included {
 		senders = append(senders, site.Site)
 	}
 	for _, site := range answer.Missing {
-		if isOmitted(answer, site) && !slices.Contains(silentSites, site.Site) {
+		if IsOmitted(answer, site) && !slices.Contains(silentSites, site.Site) {
 			s.waitForAuditedPacket(site.Site, site.Site+"/node.toml", answer.QueryID)
 			s.waitForIncludingAnswer(site.Site, answer)
 			senders = append(senders, site.Site)

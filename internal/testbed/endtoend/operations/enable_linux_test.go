@@ -1,4 +1,4 @@
-package endtoend
+package operations
 
 import (
 	"fmt"
@@ -8,19 +8,20 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // runAtTerminal runs commandLine with a pseudoterminal as its standard input and error. It returns what the terminal showed.
-func (s *shell) runAtTerminal(commandLine, input string) (string, error) {
+func runAtTerminal(s *harness.Shell, commandLine, input string) (string, error) {
 	controller := require.Value(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))
 	defer controller.Close()
-	require.NoError(s.t, unix.IoctlSetPointerInt(int(controller.Fd()), unix.TIOCSPTLCK, 0))
+	require.NoError(s.T, unix.IoctlSetPointerInt(int(controller.Fd()), unix.TIOCSPTLCK, 0))
 	number := require.Value(unix.IoctlGetInt(int(controller.Fd()), unix.TIOCGPTN))
 	terminal := require.Value(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0))
 	require.Value(controller.WriteString(input))
-	command := s.newCommand(commandLine)
+	command := s.NewCommand(commandLine)
 	command.Stdin, command.Stderr = terminal, terminal
 	err := command.Run()
 	terminal.Close()
@@ -30,11 +31,11 @@ func (s *shell) runAtTerminal(commandLine, input string) (string, error) {
 }
 
 func TestEnableAsksOnceAtATerminalAndNeverInAScript(t *testing.T) {
-	s := newShell(t)
-	configFlag := " --config " + startCluster(t, newSmallOptions()).Manifest.ListNodes(manifest.RoleSite)[0].ConfigFile
+	s := harness.NewShell(t)
+	configFlag := " --config " + harness.StartCluster(t, harness.NewSmallOptions()).Manifest.ListNodes(manifest.RoleSite)[0].ConfigFile
 	expectOutput := func(arguments, expected string) {
 		t.Helper()
-		if output := s.run("site " + arguments + configFlag); !strings.Contains(output, expected) {
+		if output := s.Run("site " + arguments + configFlag); !strings.Contains(output, expected) {
 			t.Fatalf("site %s: expected %q in:\n%s", arguments, expected, output)
 		}
 	}
@@ -44,7 +45,7 @@ func TestEnableAsksOnceAtATerminalAndNeverInAScript(t *testing.T) {
 		isAsked             bool
 	}{{"\n", "paused", true}, {"Y\n", "enabled", true}, {"n\n", "enabled", false}} {
 		expectOutput("pause", "paused")
-		output, err := s.runAtTerminal("site enable"+configFlag, step.input)
+		output, err := runAtTerminal(s, "site enable"+configFlag, step.input)
 		if (err == nil) != (step.expectedMode == "enabled") || strings.Contains(output, "rises by 25 points") != step.isAsked {
 			t.Fatalf("%+v: got %v and:\n%s", step, err, output)
 		}

@@ -1,4 +1,4 @@
-package endtoend
+package operations
 
 import (
 	"fmt"
@@ -7,35 +7,36 @@ import (
 	"strings"
 	"syscall"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // enrolledNetwork is a network with an authority. Each node's directory has the node's name.
 type enrolledNetwork struct {
-	*shell
+	*harness.Shell
 	stores, sites []string
 	// connectionFlags select the API of the only coordinator.
 	connectionFlags, apiURL string
-	startRole               func(role, commandLine string) *daemon
+	startRole               func(role, commandLine string) *harness.Daemon
 	roles                   map[string]string
-	daemons                 map[string]*daemon
+	daemons                 map[string]*harness.Daemon
 	freePorts               []int
 }
 
 const enrolledCoordinator = "north-c0"
 
 // startEnrolledNetwork runs 3 store nodes, a coordinator and 3 enabled sites through startRole. cases/r01 has a fourth site's export.
-func (s *shell) startEnrolledNetwork(startRole func(role, commandLine string) *daemon) *enrolledNetwork {
+func startEnrolledNetwork(s *harness.Shell, startRole func(role, commandLine string) *harness.Daemon) *enrolledNetwork {
 	ports, release, err := localcluster.ReservePorts(8)
-	require.NoError(s.t, err)
-	s.t.Cleanup(release)
+	require.NoError(s.T, err)
+	s.T.Cleanup(release)
 	n := &enrolledNetwork{
-		shell: s, stores: []string{"store-0", "store-1", "store-2"}, sites: []string{"r01-s001", "r01-s002", "r01-s003"},
-		startRole: startRole, roles: map[string]string{}, daemons: map[string]*daemon{}, freePorts: ports,
+		Shell: s, stores: []string{"store-0", "store-1", "store-2"}, sites: []string{"r01-s001", "r01-s002", "r01-s003"},
+		startRole: startRole, roles: map[string]string{}, daemons: map[string]*harness.Daemon{}, freePorts: ports,
 	}
 	authorityAddress := n.takeAddress()
-	s.run("network init pool --dir authority --authority " + authorityAddress)
+	s.Run("network init pool --dir authority --authority " + authorityAddress)
 	for _, name := range n.stores {
 		n.addNode("store", name, "--address "+n.takeAddress())
 	}
@@ -52,7 +53,7 @@ func (s *shell) startEnrolledNetwork(startRole func(role, commandLine string) *d
 	n.enrolNode(enrolledCoordinator)
 	n.startNodes(append(slices.Clone(n.stores), enrolledCoordinator)...)
 	n.issueToken()
-	s.run("synth --out cases --sites 4 --regions 1 --max-cases 2000")
+	s.Run("synth --out cases --sites 4 --regions 1 --max-cases 2000")
 	for _, name := range n.sites {
 		n.startSite(name)
 		n.runOnNode(name, "enable")
@@ -69,14 +70,14 @@ func (n *enrolledNetwork) takeAddress() string {
 
 func (n *enrolledNetwork) addNode(role, name, flags string) {
 	n.roles[name] = role
-	n.writeFile(name+".token", n.run(fmt.Sprintf("network add-%s %s --dir authority --region north %s", role, name, flags)))
+	n.WriteFile(name+".token", n.Run(fmt.Sprintf("network add-%s %s --dir authority --region north %s", role, name, flags)))
 }
 
 func (n *enrolledNetwork) enrolNode(name string) {
-	n.waitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address 127.0.0.1:0", name), "Enrolled")
+	n.WaitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address 127.0.0.1:0", name), "Enrolled")
 	// The ports are reserved on this address only, and not on every interface.
-	settings := string(require.Value(os.ReadFile(n.getPath(name + "/node.toml"))))
-	n.writeFile(name+"/node.toml", strings.ReplaceAll(settings, "_address = ':", "_address = '127.0.0.1:"))
+	settings := string(require.Value(os.ReadFile(n.GetPath(name + "/node.toml"))))
+	n.WriteFile(name+"/node.toml", strings.ReplaceAll(settings, "_address = ':", "_address = '127.0.0.1:"))
 }
 
 // startSite adds and starts a site, which is not enabled.
@@ -85,7 +86,7 @@ func (n *enrolledNetwork) startSite(name string) {
 	n.enrolNode(name)
 	n.runOnNode(name, "import cases/r01/"+name+".csv")
 	n.startNodes(name)
-	n.waitForOutput(n.formatNodeCommand(name, "status"), "site enable")
+	n.WaitForOutput(n.formatNodeCommand(name, "status"), "site enable")
 }
 
 func (n *enrolledNetwork) formatNodeCommand(name, subcommand string) string {
@@ -93,8 +94,8 @@ func (n *enrolledNetwork) formatNodeCommand(name, subcommand string) string {
 }
 
 func (n *enrolledNetwork) runOnNode(name, subcommand string) string {
-	n.t.Helper()
-	return n.run(n.formatNodeCommand(name, subcommand))
+	n.T.Helper()
+	return n.Run(n.formatNodeCommand(name, subcommand))
 }
 
 func (n *enrolledNetwork) startNodes(names ...string) {
@@ -105,19 +106,19 @@ func (n *enrolledNetwork) startNodes(names ...string) {
 
 // stopNodes fails the test unless each of names was running, and exits with 0.
 func (n *enrolledNetwork) stopNodes(names ...string) {
-	n.t.Helper()
+	n.T.Helper()
 	for _, name := range names {
-		if stopped := n.daemons[name]; stopped.stop(syscall.SIGTERM) != 0 {
-			n.t.Fatalf("%s ended with %v, expected exit status 0", name, stopped.ProcessState)
+		if stopped := n.daemons[name]; stopped.Stop(syscall.SIGTERM) != 0 {
+			n.T.Fatalf("%s ended with %v, expected exit status 0", name, stopped.ProcessState)
 		}
 	}
 }
 
 func (n *enrolledNetwork) issueToken() {
-	n.writeFile("api.token", n.run("token issue --dir authority --hospital st-mary --subject board --unlimited"))
+	n.WriteFile("api.token", n.Run("token issue --dir authority --hospital st-mary --subject board --unlimited"))
 }
 
 func (n *enrolledNetwork) waitForStatus(expected string) {
-	n.t.Helper()
-	n.waitForOutput("status"+n.connectionFlags, expected)
+	n.T.Helper()
+	n.WaitForOutput("status"+n.connectionFlags, expected)
 }

@@ -1,4 +1,4 @@
-package endtoend
+package operations
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -21,16 +22,16 @@ func TestEveryRoleRunsUnderItsSystemCallFilter(t *testing.T) {
 			t.Skipf("%s is not on PATH; install Debian's systemd and python3", program)
 		}
 	}
-	s := newShell(t)
+	s := harness.NewShell(t)
 	launcher := require.Value(filepath.Abs("testdata/run_under_unit.py"))
-	n := s.startEnrolledNetwork(func(role, commandLine string) *daemon {
-		unitFile := require.Value(filepath.Abs("../../../deploy/systemd/oncopool-" + role + ".service"))
-		command := exec.Command("python3", append([]string{launcher, unitFile}, s.newCommand(commandLine).Args...)...)
-		command.Dir = s.directory
-		return s.startProgram(command)
+	n := startEnrolledNetwork(s, func(role, commandLine string) *harness.Daemon {
+		unitFile := require.Value(filepath.Abs("../../../../deploy/systemd/oncopool-" + role + ".service"))
+		command := exec.Command("python3", append([]string{launcher, unitFile}, s.NewCommand(commandLine).Args...)...)
+		command.Dir = s.Directory
+		return s.StartProgram(command)
 	})
 	time.Sleep(heapSettlingTime)
-	if answer := n.runQuery("query --biomarker TP53" + n.connectionFlags); len(answer.Included) != len(n.sites) {
+	if answer := n.RunQuery("query --biomarker TP53" + n.connectionFlags); len(answer.Included) != len(n.sites) {
 		t.Errorf("the answer includes %v, expected %v", answer.Included, n.sites)
 	}
 	n.runOnNode(n.stores[0], "backup backup")
@@ -38,14 +39,14 @@ func TestEveryRoleRunsUnderItsSystemCallFilter(t *testing.T) {
 }
 
 func TestServicesOutliveTheReaderOfTheirLog(t *testing.T) {
-	s := newShell(t)
-	n := s.startEnrolledNetwork(func(_, commandLine string) *daemon {
+	s := harness.NewShell(t)
+	n := startEnrolledNetwork(s, func(_, commandLine string) *harness.Daemon {
 		reader, writer, err := os.Pipe()
 		require.NoError(t, errors.Join(err, reader.Close()))
 		defer writer.Close()
-		running := &daemon{Cmd: s.newCommand(commandLine), exited: make(chan struct{})}
+		running := &harness.Daemon{Cmd: s.NewCommand(commandLine), Exited: make(chan struct{})}
 		running.Stderr = writer
-		s.superviseDaemon(running)
+		s.SuperviseDaemon(running)
 		return running
 	})
 	n.stopNodes(slices.Concat(n.sites, []string{enrolledCoordinator}, n.stores, []string{"authority"})...)

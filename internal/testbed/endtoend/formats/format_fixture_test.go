@@ -1,4 +1,4 @@
-package endtoend
+package formats
 
 import (
 	"archive/zip"
@@ -26,6 +26,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/storeclient"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -42,14 +43,14 @@ func TestWriteFormatFixture(t *testing.T) {
 	if *newFixtureName == "" {
 		t.Skip("-new-fixture is not set")
 	}
-	s := newShell(t)
-	s.createAuthorityFixture()
-	content, err := json.MarshalIndent(s.createClusterFixture(), "", " ")
+	s := harness.NewShell(t)
+	createAuthorityFixture(s)
+	content, err := json.MarshalIndent(createClusterFixture(s), "", " ")
 	require.NoError(t, err)
-	s.writeFile(expectedFileName, string(content))
+	s.WriteFile(expectedFileName, string(content))
 	// Process logs hold paths of this machine.
 	for _, pattern := range []string{"*.log", "*.token", "cluster/nodes/*/node.log"} {
-		paths, _ := filepath.Glob(s.getPath(pattern))
+		paths, _ := filepath.Glob(s.GetPath(pattern))
 		for _, path := range paths {
 			require.NoError(t, os.Remove(path))
 		}
@@ -58,104 +59,104 @@ func TestWriteFormatFixture(t *testing.T) {
 	file, err := os.OpenFile(filepath.Join(fixtureDirectory, *newFixtureName+".zip"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	require.NoError(t, archive.AddFS(os.DirFS(s.directory)))
+	require.NoError(t, archive.AddFS(os.DirFS(s.Directory)))
 	require.NoError(t, archive.Close())
 	require.NoError(t, file.Close())
 }
 
-func (s *shell) createAuthorityFixture() {
-	address := s.reserveAddress()
-	s.run("network init test-only --dir authority --authority " + address)
+func createAuthorityFixture(s *harness.Shell) {
+	address := reserveAddress(s)
+	s.Run("network init test-only --dir authority --authority " + address)
 	for _, name := range []string{"store-0", "store-1", "store-2"} {
-		s.run("network add-store " + name + " --dir authority --region north --address " + name + ".invalid:7200")
+		s.Run("network add-store " + name + " --dir authority --region north --address " + name + ".invalid:7200")
 	}
-	s.run("network add-coordinator north-c0 --dir authority --region north --address north-c0.invalid:7100 --api-url https://north-c0.invalid")
-	defer s.startAuthority(address).stop(syscall.SIGTERM)
-	s.enrolSite("enrolled")
-	s.enrolSite("revoked")
-	s.run("network revoke revoked --dir authority")
-	s.removeCertificateExpiry("authority/root.pem", "authority", "enrolled", "revoked")
-	s.writeFile(invitationFileName, s.run("network add-site invited --dir authority --region north --valid-for 2000000h"))
+	s.Run("network add-coordinator north-c0 --dir authority --region north --address north-c0.invalid:7100 --api-url https://north-c0.invalid")
+	defer s.StartAuthority(address).Stop(syscall.SIGTERM)
+	enrolSite(s, "enrolled")
+	enrolSite(s, "revoked")
+	s.Run("network revoke revoked --dir authority")
+	removeCertificateExpiry(s, "authority/root.pem", "authority", "enrolled", "revoked")
+	s.WriteFile(invitationFileName, s.Run("network add-site invited --dir authority --region north --valid-for 2000000h"))
 }
 
-func (s *shell) createClusterFixture() *expectedState {
-	up, cluster := s.startClusterUp("--sites 4 --regions 1 --max-cases 1000 --stores 3")
+func createClusterFixture(s *harness.Shell) *expectedState {
+	up, cluster := s.StartClusterUp("--sites 4 --regions 1 --max-cases 1000 --stores 3")
 	expected := &expectedState{Outputs: map[string]string{}}
 	issueToken := func(subject string) string {
-		return strings.TrimSpace(s.run("token issue --dir cluster --hospital local --subject " + subject))
+		return strings.TrimSpace(s.Run("token issue --dir cluster --hospital local --subject " + subject))
 	}
 	expected.RevokedToken = issueToken("revoked")
-	_, firstRow, _ := strings.Cut(s.run("token list --dir cluster"), "\n")
-	s.run("token revoke --dir cluster " + strings.Fields(firstRow)[0])
+	_, firstRow, _ := strings.Cut(s.Run("token list --dir cluster"), "\n")
+	s.Run("token revoke --dir cluster " + strings.Fields(firstRow)[0])
 	expected.ValidToken, expected.BlockedToken = issueToken("valid"), issueToken("blocked")
-	s.run("token block local/blocked --dir cluster")
+	s.Run("token block local/blocked --dir cluster")
 	lesseeToken := issueToken("lessee")
-	s.removeIssuedTokenExpiry()
+	removeIssuedTokenExpiry(s)
 
-	s.run("query --cluster cluster --biomarker TP53")
-	addedStore := s.changeDefinitionAndMembers()
-	cases, err := os.ReadFile(s.getPath("cluster/cases/r01/" + fixtureSite + ".csv"))
-	require.NoError(s.t, err)
+	s.Run("query --cluster cluster --biomarker TP53")
+	addedStore := changeDefinitionAndMembers(s)
+	cases, err := os.ReadFile(s.GetPath("cluster/cases/r01/" + fixtureSite + ".csv"))
+	require.NoError(s.T, err)
 	patientID, _, _ := strings.Cut(strings.Split(string(cases), "\n")[1], ",")
-	s.run("site withdraw " + patientID + fixtureSiteFlag)
-	s.run("site floor 4" + fixtureSiteFlag)
-	s.run("site budget --limit 5000" + fixtureSiteFlag)
-	s.run("site noise 1 --config cluster/nodes/r01-s002/node.toml")
+	s.Run("site withdraw " + patientID + fixtureSiteFlag)
+	s.Run("site floor 4" + fixtureSiteFlag)
+	s.Run("site budget --limit 5000" + fixtureSiteFlag)
+	s.Run("site noise 1 --config cluster/nodes/r01-s002/node.toml")
 
-	s.writeFile("valid.token", expected.ValidToken)
-	for _, query := range []savedQuery{
+	s.WriteFile("valid.token", expected.ValidToken)
+	for _, query := range []harness.SavedQuery{
 		{ID: "gene", Flags: "--biomarker TP53"},
 		{ID: "cancer-type", Flags: "--cancer-type LUAD"},
 		{ID: "endpoint", Flags: "--cancer-type LUAD --endpoint alive_12m --prior-therapy platinum"},
 		{ID: "rare", Flags: "--cancer-type LUAD --biomarker ALK:I1171N"},
 		{ID: "narrow", Flags: "--cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2"},
 	} {
-		s.run("query --token-file valid.token --url " + cluster.ListAPIURLs()[0] + " --query-id " + query.ID + " " + query.Flags)
-		s.run("query --cluster cluster " + query.Flags) // adds replay rows to the audit logs
-		expected.Queries = append(expected.Queries, s.readQuery(cluster, query.ID, query.Flags))
+		s.Run("query --token-file valid.token --url " + cluster.ListAPIURLs()[0] + " --query-id " + query.ID + " " + query.Flags)
+		s.Run("query --cluster cluster " + query.Flags) // adds replay rows to the audit logs
+		expected.Queries = append(expected.Queries, s.ReadQuery(cluster, query.ID, query.Flags))
 	}
 	expected.RequesterProfileCount = len(expected.Queries) - 1 // Two differ only in what is not counted.
 	for _, status := range []string{`"suggestion"`, `"insufficient_evidence"`} {
-		if !slices.ContainsFunc(expected.Queries, func(query savedQuery) bool { return strings.Contains(query.Answer, status) }) {
-			s.t.Fatalf("no answer of the fixture has the status %s", status)
+		if !slices.ContainsFunc(expected.Queries, func(query harness.SavedQuery) bool { return strings.Contains(query.Answer, status) }) {
+			s.T.Fatalf("no answer of the fixture has the status %s", status)
 		}
 	}
-	s.recordTimingsAndLease(cluster, lesseeToken)
+	recordTimingsAndLease(s, cluster, lesseeToken)
 
 	// After a restart every store node holds every write, in tables as well as in its log.
-	up.stop(syscall.SIGTERM)
-	addedStore.stop(syscall.SIGTERM)
-	require.NoError(s.t, os.RemoveAll(s.getPath("cluster/nodes/store-2")))
-	up, cluster = s.startClusterUp("")
-	expected.RecordOutputs = map[string]string{explainCommand: s.run(explainCommand), recentCommand: s.run(recentCommand)}
-	s.run("store backup store-backup --config cluster/nodes/store-0/node.toml")
-	s.run("site backup site-backup.zip" + fixtureSiteFlag)
+	up.Stop(syscall.SIGTERM)
+	addedStore.Stop(syscall.SIGTERM)
+	require.NoError(s.T, os.RemoveAll(s.GetPath("cluster/nodes/store-2")))
+	up, cluster = s.StartClusterUp("")
+	expected.RecordOutputs = map[string]string{explainCommand: s.Run(explainCommand), recentCommand: s.Run(recentCommand)}
+	s.Run("store backup store-backup --config cluster/nodes/store-0/node.toml")
+	s.Run("site backup site-backup.zip" + fixtureSiteFlag)
 	for _, commandLine := range exportCommands {
-		expected.Outputs[commandLine] = s.run(commandLine)
+		expected.Outputs[commandLine] = s.Run(commandLine)
 	}
-	expected.SpentPoints = s.readSpentPoints(cluster)
-	up.stop(syscall.SIGTERM)
+	expected.SpentPoints = readSpentPoints(s, cluster)
+	up.Stop(syscall.SIGTERM)
 
-	s.removeCertificateExpiry("cluster/root.pem", "cluster")
-	records, err := auth.LoadTokenFile(s.getPath("cluster/tokens.json"))
-	require.NoError(s.t, err)
+	removeCertificateExpiry(s, "cluster/root.pem", "cluster")
+	records, err := auth.LoadTokenFile(s.GetPath("cluster/tokens.json"))
+	require.NoError(s.T, err)
 	for index := range records {
 		records[index].ExpiresAt = validityEnd
 	}
-	require.NoError(s.t, auth.WriteTokenFile(s.getPath("cluster/tokens.json"), records))
+	require.NoError(s.T, auth.WriteTokenFile(s.GetPath("cluster/tokens.json"), records))
 	return expected
 }
 
 // removeIssuedTokenExpiry rewrites the running cluster's token registry, because `token issue` grants at most a year.
-func (s *shell) removeIssuedTokenExpiry() {
-	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+func removeIssuedTokenExpiry(s *harness.Shell) {
+	ctx, cancel := context.WithTimeout(s.T.Context(), time.Minute)
 	defer cancel()
-	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.getPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
-	store := storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.getPath("cluster/network.toml"))))
+	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.GetPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
+	store := storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.GetPath("cluster/network.toml"))))
 	for _, key := range require.Value(store.ListRegisters(ctx, kv.DirectoryPrefix+"tokens")) {
 		require.Value(kv.UpdateRegister(ctx, store, key, func(data []byte) ([]byte, error) {
 			var registry auth.Registry
-			require.NoError(s.t, json.Unmarshal(data, &registry))
+			require.NoError(s.T, json.Unmarshal(data, &registry))
 			for index := range registry.Tokens {
 				registry.Tokens[index].ExpiresAt = validityEnd
 			}
@@ -165,9 +166,9 @@ func (s *shell) removeIssuedTokenExpiry() {
 }
 
 // removeCertificateExpiry signs each certificate under directories again with the key in rootFile, and changes only its validity.
-func (s *shell) removeCertificateExpiry(rootFile string, directories ...string) {
-	root, err := tls.LoadX509KeyPair(s.getPath(rootFile), s.getPath(rootFile))
-	require.NoError(s.t, err)
+func removeCertificateExpiry(s *harness.Shell, rootFile string, directories ...string) {
+	root, err := tls.LoadX509KeyPair(s.GetPath(rootFile), s.GetPath(rootFile))
+	require.NoError(s.T, err)
 	// Each certificate is signed once, so that the copies of the root stay equal.
 	replacements := map[string][]byte{}
 	replaceCertificate := func(path string, _ fs.DirEntry, err error) error {
@@ -175,19 +176,19 @@ func (s *shell) removeCertificateExpiry(rootFile string, directories ...string) 
 			return err
 		}
 		certificate, err := pki.ReadCertificate(path)
-		require.NoError(s.t, err)
+		require.NoError(s.T, err)
 		original := pki.EncodeCertificate(certificate)
 		if replacements[string(original)] == nil {
 			certificate.NotBefore, certificate.NotAfter = validityStart, validityEnd
 			signed, err := x509.CreateCertificate(rand.Reader, certificate, root.Leaf, certificate.PublicKey, root.PrivateKey)
-			require.NoError(s.t, err)
+			require.NoError(s.T, err)
 			replacements[string(original)] = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed})
 		}
 		content, err := os.ReadFile(path)
-		require.NoError(s.t, err)
+		require.NoError(s.T, err)
 		return os.WriteFile(path, bytes.Replace(content, original, replacements[string(original)], 1), 0o600)
 	}
 	for _, directory := range directories {
-		require.NoError(s.t, filepath.WalkDir(s.getPath(directory), replaceCertificate))
+		require.NoError(s.T, filepath.WalkDir(s.GetPath(directory), replaceCertificate))
 	}
 }

@@ -1,4 +1,4 @@
-package endtoend
+package formats
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -20,41 +21,41 @@ const (
 )
 
 // changeDefinitionAndMembers adds a therapy, and replaces store-2. It returns the new store node.
-func (s *shell) changeDefinitionAndMembers() *daemon {
+func changeDefinitionAndMembers(s *harness.Shell) *harness.Daemon {
 	therapies := "anthracycline\n"
 	for _, therapy := range eligibility.DefaultTherapies() {
 		therapies += strings.Join(append([]string{therapy.Name}, therapy.TargetGenes...), " ") + "\n"
 	}
-	s.writeFile("therapies.txt", therapies)
-	s.run("network define --dir cluster --therapies therapies.txt --spread 1s")
+	s.WriteFile("therapies.txt", therapies)
+	s.Run("network define --dir cluster --therapies therapies.txt --spread 1s")
 
 	ports, release, err := localcluster.ReservePorts(2)
-	require.NoError(s.t, err)
-	s.t.Cleanup(release)
-	s.run(fmt.Sprintf("cluster add-store store-3 --dir cluster --replaces store-2 --port %d --admin-port %d", ports[0], ports[1]))
-	added := s.start("store run --allow-faults --config cluster/nodes/store-3/node.toml")
-	s.run("store set-members store-0 store-1 store-3 --dir cluster")
+	require.NoError(s.T, err)
+	s.T.Cleanup(release)
+	s.Run(fmt.Sprintf("cluster add-store store-3 --dir cluster --replaces store-2 --port %d --admin-port %d", ports[0], ports[1]))
+	added := s.Start("store run --allow-faults --config cluster/nodes/store-3/node.toml")
+	s.Run("store set-members store-0 store-1 store-3 --dir cluster")
 	return added
 }
 
 // recordTimingsAndLease saves the timings of an escalation, and kills a coordinator that holds a requester's lease.
-func (s *shell) recordTimingsAndLease(cluster *manifest.Manifest, token string) {
-	s.writeFile("lessee.secret", token)
-	s.run("site pause" + fixtureSiteFlag)
-	s.run("query --query-id escalated --biomarker TP53 --token-file lessee.secret --url " + cluster.ListAPIURLs()[0])
-	s.run("site enable" + fixtureSiteFlag)
+func recordTimingsAndLease(s *harness.Shell, cluster *manifest.Manifest, token string) {
+	s.WriteFile("lessee.secret", token)
+	s.Run("site pause" + fixtureSiteFlag)
+	s.Run("query --query-id escalated --biomarker TP53 --token-file lessee.secret --url " + cluster.ListAPIURLs()[0])
+	s.Run("site enable" + fixtureSiteFlag)
 	holder := cluster.ListNodes(manifest.RoleCoordinator)[1]
-	s.fetchBody(holder.APIURL+"/v1/session", token, http.StatusOK)
-	require.NoError(s.t, syscall.Kill(holder.PID, syscall.SIGKILL))
+	s.FetchBody(holder.APIURL+"/v1/session", token, http.StatusOK)
+	require.NoError(s.T, syscall.Kill(holder.PID, syscall.SIGKILL))
 }
 
 // requireRecords requires that the records read as they did, and that a requester with a stored lease can query.
-func (s *shell) requireRecords(expected *expectedState) {
+func requireRecords(s *harness.Shell, expected *expectedState) {
 	if expected.RecordOutputs == nil { // The first release had none of them.
 		return
 	}
 	for commandLine, output := range expected.RecordOutputs {
-		s.requireEqual("the output of "+commandLine, s.run(commandLine), output)
+		s.RequireEqual("the output of "+commandLine, s.Run(commandLine), output)
 	}
-	s.run("query --biomarker TP53 --token-file lessee.secret --cluster cluster")
+	s.Run("query --biomarker TP53 --token-file lessee.secret --cluster cluster")
 }

@@ -1,4 +1,4 @@
-package endtoend
+package operations
 
 import (
 	"crypto/tls"
@@ -20,6 +20,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -54,7 +55,7 @@ func TestRollingRestartBehindMiddleboxes(t *testing.T) {
 			t.Skipf("%s is not on PATH; install Debian's squid, haproxy and nginx-light", program)
 		}
 	}
-	s := newShell(t)
+	s := harness.NewShell(t)
 	names := strings.Fields("authority north-c0 north-c1 store-0 store-1 store-2 squid haproxy nginx")
 	ports, release, err := localcluster.ReservePorts(len(names))
 	require.NoError(t, err)
@@ -63,13 +64,13 @@ func TestRollingRestartBehindMiddleboxes(t *testing.T) {
 	for index, name := range names {
 		addresses[name] = fmt.Sprint("127.0.0.1:", ports[index])
 	}
-	s.writeFile("squid.conf", fmt.Sprintf(squidConfig, addresses["squid"], fmt.Sprint(ports[0], ports[1], ports[2])))
-	s.startProgram(exec.Command("squid", "-N", "-d1", "-n", fmt.Sprint("test", ports[0]), "-f", s.getPath("squid.conf")))
-	coordinators := s.startProxiedNetwork(addresses)
-	s.startLoadBalancers(addresses)
+	s.WriteFile("squid.conf", fmt.Sprintf(squidConfig, addresses["squid"], fmt.Sprint(ports[0], ports[1], ports[2])))
+	s.StartProgram(exec.Command("squid", "-N", "-d1", "-n", fmt.Sprint("test", ports[0]), "-f", s.GetPath("squid.conf")))
+	coordinators := startProxiedNetwork(s, addresses)
+	startLoadBalancers(s, addresses)
 
 	httpClient := &http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{
-		TLSClientConfig: &tls.Config{RootCAs: require.Value(pki.LoadPool(s.getPath("authority/ca.pem"))), ServerName: "localhost"}, ForceAttemptHTTP2: true,
+		TLSClientConfig: &tls.Config{RootCAs: require.Value(pki.LoadPool(s.GetPath("authority/ca.pem"))), ServerName: "localhost"}, ForceAttemptHTTP2: true,
 	}}
 	defer httpClient.CloseIdleConnections()
 	waitUntilReady := func(name string) {
@@ -84,7 +85,7 @@ func TestRollingRestartBehindMiddleboxes(t *testing.T) {
 		waitUntilReady(balancer)
 		clients.Go(func() {
 			for ; !isStopped.Load(); time.Sleep(10 * time.Millisecond) {
-				if err := submitOnce(httpClient, addresses[balancer], s.getPath("api.token")); err != nil {
+				if err := submitOnce(httpClient, addresses[balancer], s.GetPath("api.token")); err != nil {
 					t.Errorf("query through %s: %v", balancer, err)
 				}
 				answerCounts[balancer].Add(1)
@@ -109,9 +110,9 @@ func TestRollingRestartBehindMiddleboxes(t *testing.T) {
 			err := node.ProbeReadiness(t.Context(), httpClient, "https://"+addresses[name])
 			return err != nil && strings.HasPrefix(err.Error(), "not ready")
 		})
-		<-coordinator.exited
+		<-coordinator.Exited
 		waitForLoad()
-		coordinators[name] = s.start("coordinator run --config " + name + "/node.toml")
+		coordinators[name] = s.Start("coordinator run --config " + name + "/node.toml")
 		waitUntilReady(name)
 	}
 	waitForLoad()
@@ -142,19 +143,19 @@ func submitOnce(httpClient *http.Client, address, tokenFile string) error {
 }
 
 // startProxiedNetwork returns the coordinators by name.
-func (s *shell) startProxiedNetwork(addresses map[string]string) map[string]*daemon {
-	coordinators := map[string]*daemon{"north-c0": nil, "north-c1": nil}
+func startProxiedNetwork(s *harness.Shell, addresses map[string]string) map[string]*harness.Daemon {
+	coordinators := map[string]*harness.Daemon{"north-c0": nil, "north-c1": nil}
 	getAPIURL := func(name string) string {
 		return "https://" + strings.Replace(addresses[name], "127.0.0.1", "localhost", 1)
 	}
 	addNode := func(role, name, flags string) {
-		s.writeFile(name+".token", s.run(fmt.Sprintf("network add-%s %s --dir authority --region north %s", role, name, flags)))
+		s.WriteFile(name+".token", s.Run(fmt.Sprintf("network add-%s %s --dir authority --region north %s", role, name, flags)))
 	}
 	enrolNode := func(name, flags string) (configFlag string) {
-		s.waitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address 127.0.0.1:0 %s", name, flags), "Enrolled")
+		s.WaitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address 127.0.0.1:0 %s", name, flags), "Enrolled")
 		return " --config " + name + "/node.toml"
 	}
-	s.run("network init pool --dir authority --authority " + addresses["authority"])
+	s.Run("network init pool --dir authority --authority " + addresses["authority"])
 	stores := []string{"store-0", "store-1", "store-2"}
 	for _, name := range stores {
 		addNode("store", name, "--address "+addresses[name])
@@ -162,46 +163,46 @@ func (s *shell) startProxiedNetwork(addresses map[string]string) map[string]*dae
 	for name := range coordinators {
 		addNode("coordinator", name, "--address "+addresses[name]+" --api-url "+getAPIURL(name))
 	}
-	s.startAuthority("")
+	s.StartAuthority("")
 	for _, name := range stores {
 		configFlag := enrolNode(name, "")
-		s.run("store init" + configFlag)
-		s.start("store run" + configFlag)
+		s.Run("store init" + configFlag)
+		s.Start("store run" + configFlag)
 	}
 	for name := range coordinators {
-		coordinators[name] = s.start("coordinator run" + enrolNode(name, ""))
+		coordinators[name] = s.Start("coordinator run" + enrolNode(name, ""))
 	}
-	s.writeFile("api.token", s.run("token issue --dir authority --hospital st-mary --subject board --unlimited"))
-	s.run("synth --out cases --sites 3 --regions 1 --max-cases 2000")
+	s.WriteFile("api.token", s.Run("token issue --dir authority --hospital st-mary --subject board --unlimited"))
+	s.Run("synth --out cases --sites 3 --regions 1 --max-cases 2000")
 	for _, name := range []string{"r01-s001", "r01-s002", "r01-s003"} {
 		addNode("site", name, "")
 		configFlag := enrolNode(name, "--proxy http://"+addresses["squid"])
-		s.run("site import cases/r01/" + name + ".csv" + configFlag)
-		s.start("site run" + configFlag)
-		s.waitForOutput("site status"+configFlag, "site enable")
-		s.run("site enable" + configFlag)
+		s.Run("site import cases/r01/" + name + ".csv" + configFlag)
+		s.Start("site run" + configFlag)
+		s.WaitForOutput("site status"+configFlag, "site enable")
+		s.Run("site enable" + configFlag)
 	}
 	for name := range coordinators {
-		s.waitForOutput("status --token-file api.token --ca-file authority/ca.pem --url "+getAPIURL(name), "2 of 2 coordinators, 3 of 3 sites")
+		s.WaitForOutput("status --token-file api.token --ca-file authority/ca.pem --url "+getAPIURL(name), "2 of 2 coordinators, 3 of 3 sites")
 	}
 	return coordinators
 }
 
 // startLoadBalancers changes only the addresses, host names and files of the shipped settings.
-func (s *shell) startLoadBalancers(addresses map[string]string) {
-	pair := require.Value(pki.LoadCredentials(s.getPath("north-c0/credentials"))).KeyPair()
-	s.writeFile("public.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))+
+func startLoadBalancers(s *harness.Shell, addresses map[string]string) {
+	pair := require.Value(pki.LoadCredentials(s.GetPath("north-c0/credentials"))).KeyPair()
+	s.WriteFile("public.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))+
 		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: require.Value(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))})))
 	replacer := strings.NewReplacer(
 		"north-c0.example.org:443", addresses["north-c0"], "north-c1.example.org:443", addresses["north-c1"],
 		"north-c0.example.org", "localhost", "north-c1.example.org", "localhost",
 		"bind :443", "bind "+addresses["haproxy"], "listen 443", "listen "+addresses["nginx"],
-		"/etc/oncopool/ca.pem", s.getPath("authority/ca.pem"), "/etc/oncopool", s.directory,
+		"/etc/oncopool/ca.pem", s.GetPath("authority/ca.pem"), "/etc/oncopool", s.Directory,
 	)
 	for _, name := range []string{"haproxy.cfg", "nginx.conf"} {
-		s.writeFile(name, replacer.Replace(string(require.Value(os.ReadFile("../../../deploy/load-balancer/"+name)))))
+		s.WriteFile(name, replacer.Replace(string(require.Value(os.ReadFile("../../../../deploy/load-balancer/"+name)))))
 	}
-	s.writeFile("nginx-main.conf", nginxConfig)
-	s.startProgram(exec.Command("haproxy", "-db", "-n", "256", "-f", s.getPath("haproxy.cfg")))
-	s.startProgram(exec.Command("nginx", "-e", "stderr", "-p", s.directory, "-c", s.getPath("nginx-main.conf")))
+	s.WriteFile("nginx-main.conf", nginxConfig)
+	s.StartProgram(exec.Command("haproxy", "-db", "-n", "256", "-f", s.GetPath("haproxy.cfg")))
+	s.StartProgram(exec.Command("nginx", "-e", "stderr", "-p", s.Directory, "-c", s.GetPath("nginx-main.conf")))
 }

@@ -1,4 +1,4 @@
-package endtoend
+package changes
 
 import (
 	"errors"
@@ -11,13 +11,14 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestSettingsApplyWithoutRestart(t *testing.T) {
-	s := newShell(t)
-	_, cluster := s.startClusterUp("--sites 6 --regions 2 --stores 3 --max-cases 500")
+	s := harness.NewShell(t)
+	_, cluster := s.StartClusterUp("--sites 6 --regions 2 --stores 3 --max-cases 500")
 	url := cluster.ListNodes(manifest.RoleCoordinator)[0].APIURL
 	original := require.Value(os.ReadFile(cluster.NetworkFile))
 	require.NoError(t, config.EditNetwork(cluster.NetworkFile, func(network *config.Network) error {
@@ -26,7 +27,7 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 		network.Regions[1].Coordinators = network.Regions[1].Coordinators[:1]
 		return nil
 	}))
-	if !pollUntil(func() bool {
+	if !harness.PollUntil(func() bool {
 		response, err := http.Get(url + "/auth/issuers")
 		require.NoError(t, err)
 		defer response.Body.Close()
@@ -36,7 +37,7 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 	}
 	// Each user of the per-user token has one profile a day. Naming users gains an ordinary token nothing.
 	for flags, expected := range map[string][]bool{"--subject ehr --per-user": {false, false, true}, "--subject person": {false, true, true}} {
-		token := strings.TrimSpace(s.run("token issue --dir cluster --hospital north " + flags))
+		token := strings.TrimSpace(s.Run("token issue --dir cluster --hospital north " + flags))
 		apiClient := require.Value(client.New(client.Options{URLs: []string{url}, Token: token}))
 		var areLimited []bool
 		for _, request := range [][2]string{{"ann", "LUAD"}, {"bob", "SKCM"}, {"ann", "COAD"}} {
@@ -55,12 +56,12 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 	}
 
 	// The revert adds a coordinator, to which the entries and the sites connect.
-	s.writeFile("cluster/network.toml", string(original))
+	s.WriteFile("cluster/network.toml", string(original))
 	apiClient := require.Value(client.New(client.Options{URLs: []string{url}, Token: cluster.Tokens.Clinician}))
-	if !pollUntil(func() bool {
+	if !harness.PollUntil(func() bool {
 		coordinators := require.Value(apiClient.GetStatus(t.Context())).Coordinators
 		return len(coordinators) == 4 && !slices.ContainsFunc(coordinators, func(node client.NodeStatus) bool { return !node.Reachable }) &&
-			len(s.submitQuery("--biomarker TP53").Missing) == 0
+			len(s.SubmitQuery("--biomarker TP53").Missing) == 0
 	}) {
 		t.Error("the added coordinator or a site is not connected")
 	}

@@ -1,12 +1,10 @@
-package endtoend
+package operations
 
 import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,28 +17,29 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const (
-	alertRulesPath = "../../../deploy/prometheus/alerts.yml"
-	dashboardPath  = "../../../deploy/grafana/oncopool.json"
+	alertRulesPath = "../../../../deploy/prometheus/alerts.yml"
+	dashboardPath  = "../../../../deploy/grafana/oncopool.json"
 )
 
 func TestStatusAlertsAndDashboardFollowARunningCluster(t *testing.T) {
-	c := startCluster(t, newSmallOptions())
+	c := harness.StartCluster(t, harness.NewSmallOptions())
 	listRows := func() []status.Row {
 		var output struct{ Nodes []status.Row }
-		require.NoError(t, json.Unmarshal(c.runCommand("status", "--json"), &output))
+		require.NoError(t, json.Unmarshal(c.RunCommand("status", "--json"), &output))
 		return slices.DeleteFunc(output.Nodes, func(row status.Row) bool { return row.Role == "store" })
 	}
-	if !pollUntil(func() bool {
+	if !harness.PollUntil(func() bool {
 		return !slices.ContainsFunc(listRows(), func(row status.Row) bool { return row.Release == "" })
 	}) {
 		t.Fatalf("a site or coordinator has no release: %+v", listRows())
 	}
-	c.submit(profile.Profile{CancerType: "LUAD"})
-	firstScrape := c.scrapeMetrics("site", "coordinator", "store")
+	c.Submit(profile.Profile{CancerType: "LUAD"})
+	firstScrape := c.ScrapeMetrics("site", "coordinator", "store")
 
 	// Two of the eight sites take the site coverage below 80%.
 	var stoppedNames []string
@@ -52,15 +51,15 @@ func TestStatusAlertsAndDashboardFollowARunningCluster(t *testing.T) {
 	}
 	const escalationCount = 3
 	for range escalationCount {
-		if answer := c.submit(profile.Profile{CancerType: "LUAD"}); answer.Status != client.StatusInsufficientEvidence {
+		if answer := c.Submit(profile.Profile{CancerType: "LUAD"}); answer.Status != client.StatusInsufficientEvidence {
 			t.Fatalf("the status is %s without %v", answer.Status, stoppedNames)
 		}
 	}
 	hasWrongCount := func(row status.Row) bool {
 		return slices.Contains(stoppedNames, row.Name) && *row.EscalationsLastWeek != escalationCount
 	}
-	if !pollUntil(func() bool { return !slices.ContainsFunc(listRows(), hasWrongCount) }) {
-		t.Errorf("expected %d escalations for %v in:\n%s", escalationCount, stoppedNames, c.runCommand("status"))
+	if !harness.PollUntil(func() bool { return !slices.ContainsFunc(listRows(), hasWrongCount) }) {
+		t.Errorf("expected %d escalations for %v in:\n%s", escalationCount, stoppedNames, c.RunCommand("status"))
 	}
 
 	exportedSeries := strings.Join(slices.Collect(maps.Keys(firstScrape)), "\n")
@@ -72,27 +71,8 @@ func TestStatusAlertsAndDashboardFollowARunningCluster(t *testing.T) {
 		}
 	}
 	// The network's operator cannot scrape a hospital.
-	secondScrape := c.scrapeMetrics("coordinator", "store")
+	secondScrape := c.ScrapeMetrics("coordinator", "store")
 	t.Run("dashboard queries", func(t *testing.T) { evaluateDashboard(t, firstScrape, secondScrape) })
-}
-
-// scrapeMetrics returns the value of each of the product's series at the nodes with roles. A series has the label instance.
-func (c *testCluster) scrapeMetrics(roles ...string) map[string]string {
-	sample, values := regexp.MustCompile(`(?m)^(oncopool_\w+)(?:\{(.*)\})? (\S+)$`), map[string]string{}
-	for _, node := range c.Manifest.Nodes {
-		if !slices.Contains(roles, node.Role) {
-			continue
-		}
-		response, err := http.Get(node.AdminURL + "/metrics")
-		require.NoError(c.t, err)
-		text, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		require.NoError(c.t, err)
-		for _, match := range sample.FindAllStringSubmatch(string(text), -1) {
-			values[fmt.Sprintf("%s{instance=%q,%s}", match[1], node.Name, match[2])] = match[3]
-		}
-	}
-	return values
 }
 
 // evaluateDashboard has promtool run each query of the dashboard on two scrapes. Each must return a series with the labels of its legend.

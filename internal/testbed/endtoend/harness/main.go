@@ -1,0 +1,43 @@
+// Package harness runs the oncopool binary and its clusters for the tests of package endtoend and its subpackages.
+package harness
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+var (
+	// Executable is the path of the binary under test.
+	Executable = flag.String("executable", "", "absolute path of the oncopool binary to test; by default it is built")
+	keptDir    = flag.String("keep", "", "absolute path of a directory in which the clusters' files and logs stay")
+)
+
+// Main builds the binary unless -executable or -short is set, and runs the tests. Each package's TestMain calls it.
+func Main(m *testing.M) {
+	flag.Parse()
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// runTests relies on the test framework to exit with the result of m.Run.
+func runTests(m *testing.M) error {
+	if *Executable == "" && !testing.Short() {
+		directory, err := os.MkdirTemp("", "oncopool-binary")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		*Executable = filepath.Join(directory, "oncopool")
+		if output, err := exec.Command("go", "build", "-o", *Executable, "tolvera.example/oncopool/cmd/oncopool").CombinedOutput(); err != nil {
+			return fmt.Errorf("go build: %w\n%s", err, output)
+		}
+	}
+	m.Run()
+	return nil
+}
