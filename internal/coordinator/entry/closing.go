@@ -147,7 +147,11 @@ func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt time.Duration) bool
 	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt
 }
 
-// siteFailure is a query's memory of a site that was siteFailed for gather.MinSiteTimeout of it.
+// minHomeObservation is how long a relay of a site's region must have missed the site, if that relay then fails too.
+// The witnesses may need the rest of a hedged query's time to confirm the relay's failure.
+const minHomeObservation = gather.MinSiteTimeout / 2
+
+// siteFailure is a query's memory of a site that was siteFailed during it.
 type siteFailure uint8
 
 const (
@@ -161,13 +165,16 @@ const (
 // updateFailure returns the next siteFailure of a site of q.
 func (m *Machine) updateFailure(q *Query, siteIndex int, state siteState, now time.Duration) siteFailure {
 	site, failure := q.routes.streams[siteIndex], q.sites[siteIndex].failure
+	failedDuration := now - max(site.workedAt, q.startedAt)
 	switch {
 	case state == siteOnline && failure != failureFinal:
 		return failureNone
-	case state < siteFailed, now-max(site.workedAt, q.startedAt) < gather.MinSiteTimeout:
+	case state < siteFailed, failedDuration < minHomeObservation:
 		return failure
 	case len(site.relays) == 0 && m.isRegionResponding(site.region, now):
 		return max(failure, failureUntilReturn)
+	case failedDuration < gather.MinSiteTimeout:
+		return failure
 	}
 	return failureFinal
 }
@@ -184,18 +191,24 @@ func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pat
 	return paths.isPending && state != siteUnknown && now < q.getDeadline()
 }
 
-// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or they are known to
-// have no stream. The stream to the backup region crosses the path that may have delayed their reports.
+// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout or missed it until the
+// relay's own silence, or they are known to have no stream. The stream to the backup region crosses the path that may have delayed their reports.
 func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	for sent, status := range q.listRequests(siteIndex) {
-		if sent.relay.Region == site.region && status == wire.ItemTimeout {
+		if sent.relay.Region == site.region && (status == wire.ItemTimeout || sent.wasLateUntilSilence(status, now)) {
 			return true
 		}
 	}
 	home := m.collectVerdicts(m.regions[site.region].home, site, now)
 	isRegionKnown := home.hasFailure || !home.hasDoubt
 	return isRegionKnown && state != siteUnknown && !m.hasHomeStream(site, now)
+}
+
+// wasLateUntilSilence reports whether the relay lacked the reply of a site with status for minHomeObservation, and then stopped responding.
+func (r *request) wasLateUntilSilence(status wire.ItemKind, now time.Duration) bool {
+	isLate := status == wire.ItemLate || status == wire.ItemSuspected
+	return isLate && r.relay.respondedAt-r.sentAt >= minHomeObservation && !r.relay.isResponding(now)
 }
 
 // probeRelays sends an empty request to each idle relay of the sites that q waits for. Only an unanswered request
