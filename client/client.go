@@ -17,7 +17,7 @@
 // first takes 100 ms (longer on a slow link), a later one is overdue, or 1.2 s pass. Behind a proxy that drops those
 // responses, the delay is the measured latency plus a margin, and [DefaultHedgeDelay] at first.
 // After [HeartbeatOverloaded], only a silence of [DefaultHedgeDelay] causes a hedge. A hedge is also postponed while the
-// coordinator completes other queries of the client, but after [HeartbeatReady] not beyond those 1.2 s.
+// coordinator completes other queries of the client, but after [HeartbeatReady] it starts within 0.7 s.
 //
 // A response that is arriving is not hedged. At most 3 attempts are in flight, and a further hedge of a query cancels one
 // that has had no response for [DefaultHedgeDelay]. They are spread by host name, so give the coordinators of one machine the same name.

@@ -26,6 +26,9 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 	// maxHedgeDelay leaves the next coordinator most of the timeout.
 	maxHedgeDelay = 1200 * time.Millisecond
+	// readyHedgeDelay replaces maxHedgeDelay after HeartbeatReady. If that coordinator is lost with the region of the
+	// site that it awaits, the hedge needs about 1.7 s to find that both have failed.
+	readyHedgeDelay = 700 * time.Millisecond
 	// After a needless hedge, this many calls wait at least DefaultHedgeDelay. That bounds the load that early hedges add.
 	callsPerNeedlessHedge = 10
 	maxSuppressedCount    = 10 * callsPerNeedlessHedge
@@ -149,10 +152,14 @@ func (c *Client) computeHedgeWait(r request, p *progress) (time.Duration, *laten
 	case heartbeatCount > 0:
 		// The margin grows, because a query that is already slow suggests congestion, which also delays heartbeats.
 		margin := time.Duration(heartbeatCount*heartbeatCount) * acknowledgement.getHedgeDelay() / 2
-		if dueAfter := time.Duration(p.heartbeatAfter.Load()) + HeartbeatInterval + margin; dueAfter < maxHedgeDelay {
+		maxDelay := maxHedgeDelay
+		if p.heartbeatValue.Load() == HeartbeatReady {
+			maxDelay = readyHedgeDelay
+		}
+		if dueAfter := time.Duration(p.heartbeatAfter.Load()) + HeartbeatInterval + margin; dueAfter < maxDelay {
 			return dueAfter - elapsed, acknowledgement
 		}
-		return maxHedgeDelay - elapsed, nil // the coordinator may reach the store and not the sites
+		return maxDelay - elapsed, nil // the coordinator may reach the store and not the sites
 	case p.isTraced.Load() && p.acknowledgementLatency.Load() == 0:
 		return time.Duration(p.advancedAfter.Load()) + acknowledgement.getHedgeDelay() - elapsed, acknowledgement
 	}
@@ -168,7 +175,7 @@ func (c *Client) computeLoadWait(p *progress, hasCompletedCalls bool) (wait time
 	}
 	// If the coordinator were lost later, no other would have the time to wait for the same site.
 	if heartbeat == HeartbeatReady {
-		wait = min(wait, maxHedgeDelay-elapsed)
+		wait = min(wait, readyHedgeDelay-elapsed)
 	}
 	if heartbeat == HeartbeatOverloaded || c.isOverloaded() {
 		wait = max(wait, p.getSilenceWait())

@@ -241,7 +241,7 @@ func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
 	})
 }
 
-// If home is lost after 1.2 s, a call without a hedge has too little time left to wait for the late site elsewhere.
+// If home is lost after 0.7 s, a call without a hedge has too little time left to wait for the late site elsewhere.
 func TestSharedClientHedgesAWaitForASiteButNoOverload(t *testing.T) {
 	const callCount = 60
 	for isOverloaded, expectedCount := range map[bool]int64{false: callCount, true: 0} {
@@ -249,7 +249,7 @@ func TestSharedClientHedgesAWaitForASiteButNoOverload(t *testing.T) {
 			for _, server := range []*pipeServer{home, standby} {
 				server.sendsHeartbeats.Store(true)
 				server.isOverloaded.Store(isOverloaded)
-				server.latency.Store(int64(2 * time.Second))
+				server.latency.Store(int64(map[bool]time.Duration{false: time.Second, true: 2 * time.Second}[isOverloaded]))
 			}
 			for range callCount {
 				go func() { _, _ = apiClient.Submit(t.Context(), client.Query{}) }()

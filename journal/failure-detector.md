@@ -58,6 +58,19 @@ Two further schedules of that run failed because the checker counted a route ove
 - **The recovery from an isolation applies to every site.** After all store nodes had been paused for 3 s, no site could time out for 5 s, so a region that was killed 1 s later failed a query in the fault schedule (1 of 5 repetitions).
   Skipping the recovery after a silent store would be unsound, because a partition can separate the store and some sites from all coordinators. A reply proves that a site's connections are back, so the recovery now ends for each site with its next reply.
 
+## A hedge while a region fails in steps
+
+The fault schedule sometimes failed a query whose first coordinator was the last of the failing region. Its hedge began after 1.2 s, and so had a gather of 1.35 s.
+When that coordinator then failed, it had not yet observed the site for 1 s, and the witnesses needed about 0.9 s. Each run below has 15 sites, 200 queries/s, and four failures in steps.
+
+| change | runs with a failed call |
+|---|---|
+| none | 6 of 12 |
+| a short retry counts a site that was already failed as late (not kept; at 100 queries/s) | 2 of 4, now in the save. It also breaks the rule that a short timeout saves nothing that a late site could change |
+| half a second of a home relay's evidence counts if that relay then fails | 3 of 6, all with pauses |
+| also, every hedge starts within 0.7 s (not kept) | 0 of 8, but a rising latency hedged 35 of 200 queries |
+| also, a hedge starts within 0.7 s only after the heartbeat `ready` | 0 of 8 |
+
 ## At the peak: not shown
 
 400 sites of up to 5,000 patients ran under the benchmark's conditions on **16** cores of a shared machine. A region was paused for 7 s, then a region with its backup region,
