@@ -51,10 +51,10 @@ func TestHeartbeatsSeparateASlowCoordinatorFromOneThatIsCutOff(t *testing.T) {
 		homeLatency, expectedDuration time.Duration
 		expectedHedgeCount            int64
 	}{
-		"slow":                   {nil, 1100 * time.Millisecond, 1100 * time.Millisecond, 0},
+		"slow":                   {nil, 690 * time.Millisecond, 690 * time.Millisecond, 0},
 		"overloaded":             {nil, 2 * time.Second, 2 * time.Second, 0},
 		"cut off":                {errors.New("no quorum"), time.Minute, 200*time.Millisecond + usualLatency, 1},
-		"cut off from the sites": {nil, time.Minute, 1200*time.Millisecond + usualLatency, 1},
+		"cut off from the sites": {nil, time.Minute, 700*time.Millisecond + usualLatency, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
