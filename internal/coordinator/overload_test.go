@@ -90,12 +90,12 @@ func TestOverloadedSitesCauseNoEscalationAndLatencyRecovers(t *testing.T) {
 }
 
 func TestRedundantRequestsDoNotOverloadSitesBelowTheirCapacity(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
 		for _, site := range c.sites {
 			site.limitRate(100)
 		}
-		if counts := c.countResults(c.sendLoad(rareProfile, 75, 10*time.Second, 0, 1, 2, 3, 4, 5)); len(counts) != 1 || counts[suggestion] == 0 {
-			t.Errorf("results are %v, expected only suggestions", counts)
+		for _, result := range c.sendLoad(rareProfile, 75, 10*time.Second, 0, 1, 2, 3, 4, 5) {
+			c.requireFullAnswer(<-result, time.Second)
 		}
 	})
 }

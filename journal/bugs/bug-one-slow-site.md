@@ -14,3 +14,7 @@ A threshold on the latency alone was tried first. It took a constant delay for a
 simulated case all 751 queries now get a suggestion within 340 ms, from 815 requests. The cost is one path for such a site.
 
 **Test.** `TestRedundantRequestsDoNotOverloadOneSlowSite` and `TestSiteWithABacklogIsHeardAfterItsFirstRelayPauses` in `internal/coordinator`.
+
+**The rule missed a backlog.** The copies of the two paths alternate in a site's queue, so the latencies of one stream rise in a zigzag, and four rises in a row could take a second to come.
+By then the hedges had tripled the site's load. With sites at three quarters of their capacity, the slowest query took over 780 ms in 25% of 320 runs, and 1% had a 503.
+The relay now counts the rounds that raise the queue's peak, consecutive or not. The slowest query of 240 runs took 330 ms.

@@ -11,9 +11,14 @@ import (
 // requestHistoryCount is the number of a stream's latest requests whose replies count.
 const requestHistoryCount = 4096
 
-// A site has a backlog for backlogDuration after backlogRoundCount rounds in a row have each queued for longer than the one before.
-// A constant delay does not, and the rounds behind a pause or a lost segment count once. The duration is several times that in which second copies build a backlog.
-const backlogRoundCount, backlogDuration = 4, 5 * time.Second
+// A site has a backlog for backlogDuration once backlogRoundCount rounds of one queue have each raised its peak latency by over backlogLatencyStep.
+// They need not be consecutive, because the copies of the two paths alternate in the queue. A constant delay raises the peak once,
+// and so do the rounds behind a pause or a lost segment. The duration is several times that in which second copies build a backlog.
+const (
+	backlogRoundCount  = 4
+	backlogLatencyStep = 3 * time.Millisecond
+	backlogDuration    = 5 * time.Second
+)
 
 // A stream is lossy for lossDuration after two delays within that time. A delay is a rise of the latency by over lossLatencyStep
 // from one round to the next: TCP needs over a round trip to repair a loss. A pause of the site causes only one.
@@ -44,9 +49,9 @@ type siteFlow struct {
 	// minLatencies holds the lowest latency of the current second, which began at secondStartedAt, and of the previous one.
 	minLatencies    [2]time.Duration
 	secondStartedAt time.Duration
-	// queuedRoundCount counts the consecutive rounds that have queued at the site, which has a backlog until backlogEndsAt.
-	queuedRoundCount int
-	backlogEndsAt    time.Duration
+	// peakCount counts the rounds that have raised peakLatency since the site last had no queue. It has a backlog until backlogEndsAt.
+	peakCount                  int
+	peakLatency, backlogEndsAt time.Duration
 	// delayedAt is the time of the last delay, or 0. The stream is lossy until lossEndsAt.
 	delayedAt, lossEndsAt time.Duration
 }
@@ -99,7 +104,6 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 		return request.scatterID, -1
 	}
 	isFirstOfRound, gap := request.sentAt != f.getRequest(f.acknowledgedID).sentAt, now-f.acknowledgedAt
-	isRising := now-request.sentAt > f.lastLatency
 	if isFirstOfRound && f.lastLatency != 0 && now-request.sentAt > f.lastLatency+lossLatencyStep {
 		f.recordDelay(now)
 	}
@@ -112,13 +116,23 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 	// The rounds that a pause has held back arrive together, and count once.
 	queueingDelay = f.recordRound(now)
 	if gap < time.Millisecond {
-		queueingDelay = -1
-	} else if queueingDelay <= 2*gather.RetransmissionGrace || !isRising {
-		f.queuedRoundCount = 0
-	} else if f.queuedRoundCount++; f.queuedRoundCount >= backlogRoundCount {
-		f.backlogEndsAt = now + backlogDuration
+		return request.scatterID, -1
 	}
+	f.detectBacklog(queueingDelay, now)
 	return request.scatterID, queueingDelay
+}
+
+// detectBacklog takes lastLatency as that of a round that has queued for queueingDelay.
+func (f *siteFlow) detectBacklog(queueingDelay, now time.Duration) {
+	switch {
+	case queueingDelay <= 2*gather.RetransmissionGrace:
+		f.peakCount, f.peakLatency = 0, 0
+	case f.lastLatency > f.peakLatency+backlogLatencyStep:
+		f.peakCount, f.peakLatency = f.peakCount+1, f.lastLatency
+		if f.peakCount >= backlogRoundCount {
+			f.backlogEndsAt = now + backlogDuration
+		}
+	}
 }
 
 func (f *siteFlow) recordDelay(now time.Duration) {
