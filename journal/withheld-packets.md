@@ -112,3 +112,18 @@ The site now compares its rounded bound, its coarse bound as the catalog has it,
 - Withheld bounds were expected to make many more queries wait for a paused site, since they use up evidence coverage. Waits stayed at 0.48%: they average 0.2% of the patients, and the entry asks for them before it waits.
   They do keep 4% of the queries from closing without their stragglers, which needs a coverage of 0.95.
 - The attestation did not renumber a packet as the responder does, so a packet that an import left unchanged was a discrepancy. That was found by reading the code, when the paid packet needed a number too.
+
+## Outdated packets
+
+A site near its limit replays an earlier packet. At first the answer treated it as complete: three sites that each sent 3 of their 12 patients gave an evidence coverage of 1.
+The entry also never asked such a site again, so a rare profile got an old packet while the site's reserve was unspent.
+
+| option | verdict |
+|---|---|
+| **The packet carries `unsent_bound`,** which counts like a withheld bound | Built. As a section it needs no change of the record, the caches or the attestation |
+| The entry looks the bound up in the catalog | It cannot tell an outdated packet from a current one, and a lookup can take a round trip |
+| Replay only if few patients are missing | The losses of many sites still add up, and small packets never qualify |
+
+The replay's `evidence_version` can still be lower than in an earlier answer: the site pays for a second packet, a withdrawal invalidates it, and the site replays the first.
+Stating the current version would keep the order, but that version never gave these counts. Refusing would need to know that a second packet was sent for this profile.
+The ledger holds release ids, which profiles share, and the withdrawn courses that would recompute one are deleted. So the number stays true, and `unsent_bound` marks every packet in which it can fall.

@@ -61,7 +61,7 @@ func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry) cacheEntr
 		return nil
 	}
 	reply, isFound := cache.version.ComputePaidReply(asked, func(id evidence.ReleaseID) bool { return r.ledger.IsReleased(id) }, &scratch.Scratch)
-	if !isFound || reply.Packet.ReleaseID == entry.getTotal().getID() {
+	if !isFound || !reply.IsOutdated() {
 		return nil
 	}
 	scratch.encodedParts = appendParts(scratch.encodedParts[:0], scratch.ListParts())

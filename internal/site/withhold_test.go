@@ -94,8 +94,8 @@ func TestExhaustedSiteReplaysOnlyUnchangedPatients(t *testing.T) {
 	n.importCases(formatCases(12, 12))
 	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(1, 0)}, false))
 	reply := n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(0), queryID: "replay", demand: commonDemand}))
-	if packet := reply.Packet; packet.ReleaseID != paid[0].ReleaseID || packet.PatientCount != 6 || packet.EvidenceVersion != 2 {
-		t.Errorf("got %+v, expected the paid packet under evidence version 2", reply)
+	if packet := reply.Packet; packet.ReleaseID != paid[0].ReleaseID || packet.PatientCount != 6 || packet.EvidenceVersion != 2 || packet.UnsentBound != 6 {
+		t.Errorf("got %+v, expected the paid packet under evidence version 2, with an unsent bound of 6", reply)
 	}
 	if rows := n.describeAuditRows(archive.AuditFilter{QueryID: "replay"}); rows != "replay//6/0" || site.getBudget().Spent != 10 {
 		t.Errorf("the audit rows are %q, expected one free replay", rows)

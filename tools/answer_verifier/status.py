@@ -26,6 +26,11 @@ def check_withheld(document: JsonObject) -> None:
         raise ValueError("the bounds in withheld total over 5% of the patients in packets")
 
 
+def sum_unsent_bounds(document: JsonObject) -> int:
+    """Return the part of U that the outdated packets contribute."""
+    return sum(int(packet.get("unsent_bound", 0)) for packet in document["packets"])
+
+
 class Coverage:
     """The section Coverage."""
 
@@ -33,7 +38,7 @@ class Coverage:
         sites = [site for site in document["sites"] if site.get("reason") != "duplicate"]
         bounds = [get_unheard_bound(document, site) for site in document["sites"]]
         H: int = sum(packet["patient_count"] for packet in document["packets"])
-        U = sum(bound + (2**44 if bound >= UNKNOWN_BOUND else 0) for bound in bounds)
+        U = sum(bound + (2**44 if bound >= UNKNOWN_BOUND else 0) for bound in bounds) + sum_unsent_bounds(document)
         self.site = round6(sum(site["state"] in HEARD_STATES for site in sites) / max(len(sites), 1))
         self.evidence = 1 if U == 0 else (20 * H // (H + U)) / 20
         self.bounds = [bound for site, bound in zip(document["sites"], bounds) if bound > 0 and site["state"] not in HEARD_STATES]
@@ -44,7 +49,7 @@ class Minimums:
     def __init__(self, document: JsonObject, site_coverage: float, evidence_coverage: float, has_shown_therapy: bool) -> None:
         self.low_site, self.low_evidence = site_coverage < 0.8, evidence_coverage < 0.9
         self.too_few_sites, self.too_few_patients = len(document["packets"]) < 3, not has_shown_therapy
-        self.is_exhausted = any(site.get("reason") == "budget_exhausted" for site in document["sites"])
+        self.is_exhausted = any(site.get("reason") == "budget_exhausted" for site in document["sites"]) or sum_unsent_bounds(document) > 0
         self.are_met = not (self.low_site or self.low_evidence or self.too_few_sites or self.too_few_patients)
 
     def list_reasons(self, is_decisive: bool, lacks_benefit: bool) -> list[str]:

@@ -37,6 +37,7 @@ type packetSections struct {
 	Partners      [][]int
 	Excluded      []int
 	MostlyAltered []int `json:"mostly_altered"`
+	UnsentBound   int   `json:"unsent_bound"`
 }
 
 // arePossible reports whether some patients can have the counts.

@@ -234,6 +234,7 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 			}
 		}
 		summary.PatientCount += packet.PatientCount
+		summary.UnheardBound += packet.UnsentBound
 		for index, therapy := range document.Therapies {
 			summary.Courses[therapy] += packet.Responders[index] + packet.NonResponders[index]
 		}

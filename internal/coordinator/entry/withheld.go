@@ -51,10 +51,13 @@ func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 	if reply.IsWithheld() && isDemanded {
 		return errors.New("the site withheld a packet that the request demanded")
 	}
-	if reply.IsWithheld() {
-		site.bound, site.boundKind = reply.WithheldBound, wire.ItemBound
-	} else if reply.State == evidence.Refused && site.firstRequestIndex > 0 {
+	if bound := reply.GetUnsentBound(); bound > 0 {
+		site.bound, site.boundKind = reply.Packet.PatientCount+bound, wire.ItemBound
+	}
+	if isDemanded {
 		reply.Retry = evidence.RetryNever
+	} else if reply.IsOutdated() {
+		reply.Retry = withholding.OutdatedRetry
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ func projectSites(sites []evidence.SiteResult, isAvailable func(siteName string)
 		case canReturn(site) && isAvailable(site.Name):
 			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.Bound}}
 		case site.IsHeard() && !isAvailable(site.Name):
-			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.Packet.PatientCount+site.WithheldBound
+			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.Packet.PatientCount+site.GetUnsentBound()
 		}
 	}
 	return projected

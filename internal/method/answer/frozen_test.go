@@ -14,7 +14,7 @@ func TestStoredRecordsAreFrozen(t *testing.T) {
 	for methodVersion, expected := range map[int]string{
 		2: "f5793f4a663569d238844aa70b98ab055573f917ef63219c441d7fe706ae5947",
 		3: "f72787d4ac6c7ee4256d872d0d11e1c3edb8e418bdd2e32179fb360bbba94c50",
-		4: "2a2d90f45eace922863f4d006c0cbaa307d286b3363b6c9a51165fd0745a20f8",
+		4: "2ec65916a3eab2cbf2643d4a5d3f651edb4b466ee973574c8c92bf55de249698",
 	} {
 		hash := sha256.New()
 		for index := range 2000 {

@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"4d473842cbac32b724716535c60d9e554b5ceede564c6c7abc9ad4aca9f30ef9": func(index int) []byte {
+		"afffef7ca654a14cd8bcabbf8f45696160c51a524bd6a5c24ecc555cc6465b86": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -25,7 +25,11 @@ func appendSections(buffer []byte, packet *evidence.Packet) []byte {
 		buffer = append(buffer, ']')
 	}
 	buffer = appendOptionalIndexes(buffer, "excluded", TherapySet(packet.Excluded))
-	return appendOptionalIndexes(buffer, "mostly_altered", TherapySet(packet.MostlyAltered))
+	buffer = appendOptionalIndexes(buffer, "mostly_altered", TherapySet(packet.MostlyAltered))
+	if packet.UnsentBound != 0 {
+		buffer = AppendInt(AppendKey(buffer, "unsent_bound"), packet.UnsentBound)
+	}
+	return buffer
 }
 
 func appendOptionalIndexes(buffer []byte, key string, therapies TherapySet) []byte {
@@ -49,6 +53,7 @@ type sectionsEntry struct {
 	Partners      [][3]int32    `json:"partners"`
 	Excluded      []uint        `json:"excluded"`
 	MostlyAltered []uint        `json:"mostly_altered"`
+	UnsentBound   int32         `json:"unsent_bound"`
 }
 
 func (e *sectionsEntry) parseInto(packet *evidence.Packet) error {
@@ -58,7 +63,7 @@ func (e *sectionsEntry) parseInto(packet *evidence.Packet) error {
 	for _, triple := range e.Partners {
 		packet.Partners = append(packet.Partners, evidence.Partner{Therapy: uint8(triple[0]), Partner: uint8(triple[1]), CourseCount: triple[2]})
 	}
-	packet.Excluded, packet.MostlyAltered = newMask(e.Excluded), newMask(e.MostlyAltered)
+	packet.Excluded, packet.MostlyAltered, packet.UnsentBound = newMask(e.Excluded), newMask(e.MostlyAltered), e.UnsentBound
 	if e.Earlier == nil {
 		return nil
 	}

@@ -44,7 +44,7 @@ type Packet struct {
 	// CombinationCourses counts the courses whose regimen has several drugs.
 	CombinationCourses []int32
 
-	// The next fields are the sections of network version 4. Each is optional, and a packet with noise has only Earlier.
+	// The next fields are the sections of network version 4. Each is optional, and a packet with noise has only Earlier and UnsentBound.
 	//
 	// Blocks holds disjoint parts of the packet's patients, sorted by cancer type.
 	Blocks []Block
@@ -56,6 +56,9 @@ type Packet struct {
 	Excluded uint64
 	// MostlyAltered has the bits of Excluded whose target the profile does not name, and over half of the matching patients have altered.
 	MostlyAltered uint64
+	// UnsentBound is 0 unless the packet is outdated: the site replays it because it has not paid for its current one.
+	// That one has at most PatientCount + UnsentBound patients.
+	UnsentBound int32
 
 	// Rendered is nil, or what document.PrerenderPacket has derived from the other fields.
 	Rendered []byte
@@ -125,7 +128,7 @@ type Reply struct {
 	State State
 	// Reason is set for Refused and Missing. For Abstained it is ReasonNone, or IsAbstentionReason holds.
 	Reason Reason
-	// Retry is set for ReasonWithheld and ReasonBudgetExhausted. No answer records it.
+	// Retry is set for ReasonWithheld and ReasonBudgetExhausted, and by the entry for an outdated packet. No answer records it.
 	Retry Retry
 	// WithheldBound is set for ReasonWithheld, to the result of RoundUpWithheld.
 	WithheldBound int32
@@ -135,6 +138,12 @@ type Reply struct {
 
 // IsWithheld reports whether the site has a packet that it did not send because the query did not need it.
 func (r *Reply) IsWithheld() bool { return r.State == Abstained && r.Reason == ReasonWithheld }
+
+// IsOutdated reports whether the site has replayed a paid packet instead of its current one.
+func (r *Reply) IsOutdated() bool { return r.Packet.UnsentBound > 0 }
+
+// GetUnsentBound returns the most patients that a heard site has not sent, in a withheld packet or beyond an outdated one.
+func (r *Reply) GetUnsentBound() int32 { return r.WithheldBound + r.Packet.UnsentBound }
 
 // Retry says for which second request a site would pay for the packet that it has withheld or refused.
 type Retry byte
@@ -177,9 +186,9 @@ func (s *SiteResult) IsHeard() bool { return s.State == Included || s.State == A
 // GetUnheardBound returns the most patients that an answer of methodVersion lacks because of the site.
 func (s *SiteResult) GetUnheardBound(methodVersion int) int32 {
 	switch {
-	case s.IsWithheld():
-		return s.WithheldBound
-	case s.IsHeard(), s.Reason == ReasonDuplicate && methodVersion < 3:
+	case s.IsHeard():
+		return s.GetUnsentBound()
+	case s.Reason == ReasonDuplicate && methodVersion < 3:
 		return 0
 	}
 	return s.Bound

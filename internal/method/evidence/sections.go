@@ -82,7 +82,7 @@ func (p *Packet) ComputeRemainder() Packet {
 
 // HasSections reports whether the packet has a field that AppendPacket does not encode.
 func (p *Packet) HasSections() bool {
-	return len(p.Blocks)+len(p.Partners) > 0 || p.Earlier != nil || p.Excluded|p.MostlyAltered != 0
+	return len(p.Blocks)+len(p.Partners) > 0 || p.Earlier != nil || p.Excluded|p.MostlyAltered != 0 || p.UnsentBound != 0
 }
 
 // validateSections requires that validateCounts has passed.
@@ -95,6 +95,9 @@ func (p *Packet) validateSections() error {
 	}
 	if p.Excluded>>len(p.Responders) != 0 || p.MostlyAltered&^p.Excluded != 0 {
 		return fmt.Errorf("excluded %#x exceeds %d therapies, or lacks a bit of mostly_altered %#x", p.Excluded, len(p.Responders), p.MostlyAltered)
+	}
+	if p.UnsentBound < 0 || p.UnsentBound > MaxPatientCount-p.PatientCount {
+		return fmt.Errorf("unsent_bound %d is outside 0 to %d", p.UnsentBound, MaxPatientCount-p.PatientCount)
 	}
 	return errors.Join(p.validateBlocks(), p.validateEarlier(), p.validatePartners())
 }

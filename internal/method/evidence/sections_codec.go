@@ -20,6 +20,8 @@ const (
 	tagPartners
 	// Excluded and MostlyAltered.
 	tagExclusions
+	// UnsentBound.
+	tagUnsentBound
 )
 
 // AppendPacketWithSections appends AppendPacket, the total length of the sections, and the sections.
@@ -59,6 +61,9 @@ func appendSections(buffer []byte, packet *Packet) []byte {
 	}
 	if packet.Excluded|packet.MostlyAltered != 0 {
 		buffer = insertLength(appendExclusions(append(buffer, tagExclusions), packet), len(buffer)+1)
+	}
+	if packet.UnsentBound != 0 {
+		buffer = insertLength(varint.AppendCount(append(buffer, tagUnsentBound), int(packet.UnsentBound)), len(buffer)+1)
 	}
 	return buffer
 }
@@ -123,8 +128,10 @@ func (p *ReplyParser) parseSection(tag uint64, content []byte, packet *Packet) (
 		err = p.readPartners(&reader, packet)
 	case tagExclusions:
 		packet.Excluded, packet.MostlyAltered = reader.ReadUint(), reader.ReadUint()
+	case tagUnsentBound:
+		packet.UnsentBound = int32(min(reader.ReadUint(), UnknownBound)) // It saturates, so that an oversized one fails validation.
 	default:
-		err = fmt.Errorf("expected a tag up to %d", tagExclusions)
+		err = fmt.Errorf("expected a tag up to %d", tagUnsentBound)
 	}
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ func drawReplyWithSections(random *rand.Rand, therapyCount int) (reply Reply, re
 	}
 	total := Packet{EvidenceVersion: 1, Excluded: random.Uint64() >> (64 - therapyCount)}
 	total.MostlyAltered = total.Excluded & random.Uint64()
+	total.UnsentBound = random.Int32N(2) * random.Int32N(200)
 	total.setArrays(make([]int32, packetArrayCount*therapyCount))
 	for index := range 1 + random.IntN(MaxBlockCount+1) {
 		part := drawExactPacket()
@@ -96,7 +97,7 @@ func TestRandomSectionsRoundTrip(t *testing.T) {
 		if err != nil || !bytes.Equal(AppendPacketWithSections(nil, &parsed.Packet), record) || !reflect.DeepEqual(parsed.Packet.Blocks, stored.Blocks) {
 			t.Fatalf("the reused parser gives %+v, error %v, expected %+v", parsed, err, expected)
 		}
-		stored.Blocks, stored.Earlier, stored.Partners, stored.Excluded, stored.MostlyAltered = nil, nil, nil, 0, 0
+		stored.Blocks, stored.Earlier, stored.Partners, stored.Excluded, stored.MostlyAltered, stored.UnsentBound = nil, nil, nil, 0, 0, 0
 		if !bytes.Equal(AppendPacket(nil, &parsed.Packet), AppendPacket(nil, &stored)) {
 			t.Fatal("AppendPacket depends on the sections")
 		}
@@ -124,6 +125,7 @@ func TestTruncatedStoredPacketIsRejected(t *testing.T) {
 func TestParseReplyRejectsImpossibleSections(t *testing.T) {
 	for expected, modify := range map[string]func(*Packet){
 		"block 1 is invalid, repeated":      func(p *Packet) { p.Blocks[1].CancerType = "LUAD" },
+		"unsent_bound 16777216 is outside":  func(p *Packet) { p.UnsentBound = MaxPatientCount },
 		"block 0 is invalid":                func(p *Packet) { p.Blocks[0].CancerType = "" },
 		"fewer than 10 patients":            func(p *Packet) { p.Blocks[1].Packet.PatientCount = 9 },
 		`block "LUAD": therapy 0`:           func(p *Packet) { p.Blocks[0].Packet.Excess[0] = 60 },
@@ -148,7 +150,7 @@ func TestParseReplyRejectsImpossibleSections(t *testing.T) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}
 	}
-	for expected, section := range map[string][]byte{"tag 4 does not exceed 4": {tagExclusions, 2, 0, 0}, "expected a tag up to 4": {tagExclusions + 1, 0}} {
+	for expected, section := range map[string][]byte{"tag 4 does not exceed 4": {tagExclusions, 2, 0, 0}, "expected a tag up to 5": {tagUnsentBound + 1, 0}} {
 		if _, err := ParseReply(append(AppendReply(nil, new(newReplyWithSections())), section...), 3); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}

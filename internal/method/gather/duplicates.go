@@ -63,7 +63,7 @@ func rankMember(site *evidence.SiteResult) int {
 // getMaxPatientCount returns the patient count of the site's packet, or its bound.
 func getMaxPatientCount(site *evidence.SiteResult) int32 {
 	if site.IsHeard() {
-		return site.Packet.PatientCount + site.WithheldBound
+		return site.Packet.PatientCount + site.GetUnsentBound()
 	}
 	return site.Bound
 }

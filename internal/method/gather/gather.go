@@ -81,6 +81,9 @@ func (g *Gather) SetMissing(siteIndex int, reason evidence.Reason) {
 
 // Merge adds a site's valid reply. The result does not depend on the order of merges or on duplicates.
 func (g *Gather) Merge(siteIndex int, reply *evidence.Reply) {
+	if reply.IsOutdated() && g.inputs.MethodVersion < answer.MethodVersion4 { // Those methods cannot record the packet's UnsentBound.
+		reply = &budgetRefusal
+	}
 	if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) || isPreferred(reply, &site.Reply) {
 		g.setReply(site, reply)
 	}

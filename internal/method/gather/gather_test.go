@@ -160,3 +160,30 @@ func TestGroupOfDuplicatesCountsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOutdatedPacketsLowerTheEvidenceCoverage(t *testing.T) {
+	for _, test := range []struct {
+		methodVersion    int
+		unsentBound      int32
+		expectedCoverage float64
+		isEscalated      bool
+	}{
+		{answer.MethodVersion4, 0, 1, false},
+		{answer.MethodVersion4, 1, 0.95, false},
+		{answer.MethodVersion4, 20, 0.8, true},
+		{answer.MethodVersion3, 1, 0.65, true}, // The site counts as refusing, with its catalog bound.
+	} {
+		g, inputs := newTestGather(slices.Repeat([]int32{40}, 5))
+		inputs.MethodVersion = test.methodVersion
+		outdated := newReply(20)
+		outdated.Packet.UnsentBound = test.unsentBound
+		g.Merge(0, outdated)
+		for index := 1; index < len(inputs.Sites); index++ {
+			g.Merge(index, newReply(20))
+		}
+		decision, _ := g.TryClose(true)
+		if decision.EvidenceCoverage != test.expectedCoverage || slices.Contains(decision.Reasons, answer.ReasonBudgetExhausted) != test.isEscalated {
+			t.Errorf("%+v: the evidence coverage is %v, with the reasons %v", test, decision.EvidenceCoverage, decision.Reasons)
+		}
+	}
+}

@@ -63,12 +63,12 @@ func Analyze(fit *posterior.Posterior, sites []evidence.SiteResult, contenders d
 	}
 }
 
-// NeedsWithheld reports that a change by the withheld packets of sites is likely. It takes the arguments of Analyze. No answer records the result.
+// NeedsWithheld reports that a change by the unsent patients of the heard sites is likely. It takes the arguments of Analyze. No answer records the result.
 func NeedsWithheld(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) bool {
 	var bounds []float64
 	for index := range sites {
-		if sites[index].IsWithheld() {
-			bounds = append(bounds, float64(sites[index].WithheldBound))
+		if bound := sites[index].GetUnsentBound(); bound > 0 {
+			bounds = append(bounds, float64(bound))
 		}
 	}
 	if len(bounds) == 0 {

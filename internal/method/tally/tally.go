@@ -61,8 +61,8 @@ type Tally struct {
 	heardSiteCount, PacketCount int
 	HeardPatientCount           int64
 	heardWeight                 float64
-	// withheldBound sums the bounds of the withheld packets. Their sites are heard.
-	withheldBound int64
+	// unsentBound sums the bounds of the withheld and the outdated packets. Their sites are heard.
+	unsentBound int64
 	// Pending and Shed are disjoint parts of Unheard. awaitable is their union.
 	Unheard, Pending, Shed, awaitable Group
 	hasBudgetRefusal                  bool
@@ -82,9 +82,11 @@ func New(methodVersion int, sites []evidence.SiteResult, maxWeight float64) (t T
 			t.PacketCount++
 			t.HeardPatientCount += int64(site.Packet.PatientCount)
 			t.heardWeight += ComputeSiteWeight(site.Packet.PatientCount, maxWeight)
+			t.unsentBound += int64(site.Packet.UnsentBound)
+			t.hasBudgetRefusal = t.hasBudgetRefusal || site.IsOutdated()
 		case evidence.Abstained:
 			t.heardSiteCount++
-			t.withheldBound += int64(site.WithheldBound)
+			t.unsentBound += int64(site.WithheldBound)
 		default:
 			bound, isDuplicate := site.GetUnheardBound(methodVersion), site.Reason == evidence.ReasonDuplicate
 			weight := ComputeSiteWeight(bound, maxWeight)
@@ -117,7 +119,7 @@ func (t *Tally) computeSiteCoverage(arriving Group) float64 {
 // step, so a comparison with it has the result that it has for the exact share.
 func (t *Tally) computeEvidenceCoverage(arriving Group) float64 {
 	const stepCount = 20
-	lackingBound := t.Unheard.Bound + t.withheldBound
+	lackingBound := t.Unheard.Bound + t.unsentBound
 	if lackingBound == 0 {
 		return 1
 	}

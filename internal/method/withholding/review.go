@@ -13,6 +13,9 @@ const (
 	rareHolderCount = 40
 	// Review turns withheld packets into refusals in preference to a second request only down to this site coverage.
 	minSpareSiteCoverage = 0.85
+	// OutdatedRetry is the evidence.Reply.Retry of an outdated packet until its site has been asked again.
+	// The packet does not state one, so it is the highest that such a site can have.
+	OutdatedRetry = evidence.RetryIfDecisive
 )
 
 // Revision is what an entry must change before it saves an answer. It is empty if nothing.
@@ -31,7 +34,7 @@ func (r *Revision) IsEmpty() bool { return len(r.RequestIndexes)+len(r.RefusalIn
 type totals struct {
 	siteCount, heardSiteCount, holderCount int
 	patientCount, withheldBound            int64
-	// unheardBound sums the bounds of the missing and refused sites, and pendingBound those of them that can still reply.
+	// unheardBound sums the bounds of the missing and refused sites and of the outdated packets, and pendingBound those of the sites that can still reply.
 	unheardBound, pendingBound int64
 }
 
@@ -48,6 +51,7 @@ func sumSites(sites []evidence.SiteResult) (t totals, candidateIndexes []int) {
 			t.heardSiteCount++
 			t.patientCount += int64(site.Packet.PatientCount)
 			t.withheldBound += int64(site.WithheldBound)
+			t.unheardBound += int64(site.Packet.UnsentBound)
 			t.holderCount += int(min(site.Packet.PatientCount+site.WithheldBound, 1))
 		} else if t.unheardBound += int64(site.Bound); site.CanReply {
 			t.pendingBound += int64(site.Bound)
@@ -92,10 +96,14 @@ func (r *reviewer) takeWhile(minRetry, maxRetry evidence.Retry, take func(index 
 
 // requestPacket counts the packet of a site as sent, with the fewest patients that its bound allows.
 func (r *reviewer) requestPacket(index int) {
-	bound := r.sites[index].WithheldBound
+	site := &r.sites[index]
 	r.RequestIndexes = append(r.RequestIndexes, index)
-	r.withheldBound -= int64(bound)
-	r.patientCount += int64(max((bound-1)/4*4+1, evidence.MinPatientCount))
+	if site.IsOutdated() {
+		r.unheardBound -= int64(site.Packet.UnsentBound)
+		return
+	}
+	r.withheldBound -= int64(site.WithheldBound)
+	r.patientCount += int64(max((site.WithheldBound-1)/4*4+1, evidence.MinPatientCount))
 }
 
 func (r *reviewer) refusePacket(index int) {
@@ -111,7 +119,7 @@ func (r *reviewer) requestDecisive(isChangeLikely bool) {
 	var payableBound int64
 	for _, index := range r.openIndexes {
 		if site := &r.sites[index]; site.Retry >= evidence.RetryIfDecisive {
-			payableBound += int64(site.WithheldBound)
+			payableBound += int64(site.GetUnsentBound())
 		}
 	}
 	// A second request takes one round trip, whereas a late site can take until the deadline.
@@ -127,7 +135,7 @@ func (r *reviewer) requestDecisive(isChangeLikely bool) {
 
 // Review examines the replies of a gather whose first round is over. isChangeLikely is document.Advice.NeedsWithheld of their decision.
 //
-// A rare profile needs every packet, and so does a result that the withheld packets are likely to change. Any other one needs
+// A rare profile needs every current packet, and so does a result that the withheld packets are likely to change. Any other one needs
 // as few as give it the evidence coverage and keep the withheld bounds within document.MaxWithheldPercent.
 func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
 	r := reviewer{sites: sites}
@@ -146,6 +154,7 @@ func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
 		return cmp.Or(cmp.Compare(sites[b].Retry, sites[a].Retry), cmp.Compare(sites[b].WithheldBound, sites[a].WithheldBound))
 	})
 	r.requestDecisive(isChangeLikely)
+	r.openIndexes = slices.DeleteFunc(r.openIndexes, func(index int) bool { return !sites[index].IsWithheld() })
 	// A refusal costs neither points nor a round trip, but it lowers the site coverage.
 	r.takeWhile(evidence.RetryNever, evidence.RetryIfDecisive, r.refusePacket, func() bool {
 		return r.exceedsWithheldLimit() && float64(r.heardSiteCount-1) >= minSpareSiteCoverage*float64(r.siteCount)

@@ -109,6 +109,11 @@ func newWithheld(count int, bound int32, retry evidence.Retry) []evidence.SiteRe
 	return slices.Repeat([]evidence.SiteResult{{Reply: reply}}, count)
 }
 
+func newOutdated(count int, unsentBound int32, retry evidence.Retry) []evidence.SiteResult {
+	reply := evidence.Reply{State: evidence.Included, Retry: retry, Packet: evidence.Packet{PatientCount: 3, UnsentBound: unsentBound}}
+	return slices.Repeat([]evidence.SiteResult{{Reply: reply}}, count)
+}
+
 func TestReview(t *testing.T) {
 	common, payable := newIncluded(100, 20), newWithheld(10, 8, evidence.RetryAlways)
 	reserved := []evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: evidence.RetryIfRare}, Bound: 12}}
@@ -133,6 +138,10 @@ func TestReview(t *testing.T) {
 			name: "few patients", isRare: true, requestCount: 2, refusalCount: 1,
 			sites: [][]evidence.SiteResult{newIncluded(45, 20), newWithheld(1, 4, evidence.RetryIfRare), newWithheld(1, 4, evidence.RetryNever), reserved},
 		},
+		{name: "outdated, within the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, OutdatedRetry)}},
+		{name: "outdated, decisive for the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, OutdatedRetry), {{Bound: 160}}}, requestCount: 3},
+		{name: "outdated, beside too many withheld", sites: [][]evidence.SiteResult{common, newOutdated(2, 9, OutdatedRetry), newWithheld(14, 8, evidence.RetryIfRare)}, refusalCount: 2},
+		{name: "outdated, rare", sites: [][]evidence.SiteResult{newOutdated(2, 9, OutdatedRetry), newOutdated(1, 9, evidence.RetryNever)}, isRare: true, requestCount: 2},
 		{name: "few holders", sites: [][]evidence.SiteResult{newIncluded(5, 900), payable, abstaining}, isRare: true, requestCount: 10},
 	} {
 		revision := Review(slices.Concat(test.sites...), test.isChangeLikely)

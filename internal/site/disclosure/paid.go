@@ -10,6 +10,7 @@ import (
 
 // ComputePaidReply returns the newest release that isPaid selects among the earlier states of the packet for p, without
 // blocks or an earlier endpoint, or false if there is none. It has no more patients than that packet, so the catalog bounds it.
+// Unless it is that packet, its UnsentBound is at least 1, and covers the difference from the catalog's bound.
 // It never has a withdrawn, removed or corrected patient, because it is recomputed from the current courses.
 // Its evidence version is the last one in which it was the profile's packet.
 //
@@ -59,6 +60,9 @@ func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.Releas
 				packet.Partners = nil
 			}
 			v.addExclusions(&packet, query, v.index.GetCancerTypeIndex(p.CancerType), &scratch.layout)
+			if packet.ReleaseID != currentPacket.ReleaseID {
+				packet.UnsentBound = max(evidence.RoundUpToStep(int(currentPacket.PatientCount))-packet.PatientCount, 1)
+			}
 			packet.EvidenceVersion = max(packet.EvidenceVersion, v.stored.Numbers[v.findLastGeneration(matched, candidate.generation)])
 			return packet, rows
 		}

@@ -31,7 +31,8 @@ func TestPaidReplyHasOnlyUnchangedPatients(t *testing.T) {
 		}, false},
 	} {
 		second := buildVersion(t, first, test.editCourses(parseCourses(lines...)))
-		if current, _ := second.Release(asked); current.PatientCount < 7 {
+		current, _ := second.Release(asked)
+		if current.PatientCount < 7 {
 			t.Fatalf("%s: the current packet has %d patients, expected at least 7", name, current.PatientCount)
 		}
 		var scratch Scratch
@@ -45,6 +46,9 @@ func TestPaidReplyHasOnlyUnchangedPatients(t *testing.T) {
 		expectedParts := []Part{{Kind: PartTotal, ID: paid.ReleaseID, PatientCount: 4}}
 		if !slices.Equal(reply.Packet.Responders, paid.Responders) || !slices.Equal(scratch.ListParts(), expectedParts) {
 			t.Errorf("%s: got %+v with parts %v, expected %+v", name, reply.Packet, scratch.ListParts(), paid)
+		}
+		if bound := reply.Packet.PatientCount + reply.Packet.UnsentBound; bound != evidence.RoundUpToStep(int(current.PatientCount)) {
+			t.Errorf("%s: the packet bounds the current one at %d patients, expected the catalog's bound of %d", name, bound, current.PatientCount)
 		}
 		included := second.NewMembership(patientIDs...).ListIncludedInRelease(asked, "", paid.ReleaseID)
 		if slices.Sort(included); !slices.Equal(included, patientIDs[:4]) {

@@ -36,6 +36,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	}
 	if random.IntN(3) == 0 {
 		withholdPackets(random, inputs.Sites)
+		markOutdatedPackets(inputs.Sites)
 	}
 	guidance := version4.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
@@ -137,6 +138,15 @@ func withholdPackets(random *rand.Rand, sites []evidence.SiteResult) {
 		if sites[index].State == evidence.Abstained && 100*(boundSum+int64(bound)) <= document.MaxWithheldPercent*patientCount {
 			sites[index].Reason, sites[index].WithheldBound = evidence.ReasonWithheld, bound
 			boundSum += int64(bound)
+		}
+	}
+}
+
+// markOutdatedPackets gives an unsent bound to about one packet in 16.
+func markOutdatedPackets(sites []evidence.SiteResult) {
+	for _, packet := range evidence.ListPackets(sites) {
+		if packet.ReleaseID[0]%16 == 0 {
+			packet.UnsentBound = 1 + int32(packet.ReleaseID[1]%24)
 		}
 	}
 }

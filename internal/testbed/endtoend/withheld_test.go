@@ -81,8 +81,16 @@ func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
 	if len(replayed.Included) != 4 || replayed.Included[3].EvidenceVersion != 1 {
 		t.Errorf("after the import the answer is %+v, expected the paid packet of evidence version 1", replayed)
 	}
+	if replayed.Coverage.Evidence != 0.9 {
+		t.Errorf("coverage.evidence is %v, expected 0.9 for 123 of 129 patients and the rounded bound", replayed.Coverage.Evidence)
+	}
 	if output := s.Run("verify --cluster . --attest " + replayed.QueryID); !strings.Contains(output, "attested: 4 of 4 sites") {
 		t.Errorf("verify --attest of the replay printed:\n%s", output)
+	}
+	// With only its reserve left, it replays on the first request and pays on the second.
+	s.Run("site budget --limit 14" + siteFlag)
+	if paid := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "III"}); len(paid.Included) != 4 || paid.Included[3].EvidenceVersion != 2 || paid.Coverage.Evidence != 1 {
+		t.Errorf("with a reserve the answer is %+v, expected the current packet of evidence version 2", paid)
 	}
 	if exhausted := c.Submit(profile.Profile{CancerType: "LUAD", Stage: "IV"}); !exhausted.IsSuggestion() || exhausted.WithheldSiteCount != 1 {
 		t.Errorf("the exhausted site gives the common profile the answer %+v", exhausted)
