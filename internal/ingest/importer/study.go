@@ -153,8 +153,10 @@ func (s *study) newClinicalHandler(table *studyTable, isTimeline bool, handleRow
 			return nil, err
 		}
 	}
+	if _, err := table.findColumns(1, listColumnNames(s.terms, columnPatientID)); err != nil {
+		return nil, err
+	}
 	s.tables = append(s.tables, clinical)
-	_, err := table.findColumns(1, listColumnNames(s.terms, columnPatientID))
 	return func(row studyRow) error {
 		parsed := &clinicalRow{source: studyRow{table: table, number: row.number}, patientID: strings.Clone(row.getField(clinical.positions[columnPatientID]))}
 		if isPlaceholderID(parsed.patientID) {
@@ -169,7 +171,7 @@ func (s *study) newClinicalHandler(table *studyTable, isTimeline bool, handleRow
 			}
 		}
 		return handleRow(row, parsed)
-	}, err
+	}, nil
 }
 
 func (s *study) newPatientHandler(table *studyTable) (func(studyRow) error, error) {

@@ -66,6 +66,35 @@ func TestStudyLineEndsDoNotChangeTheCourses(t *testing.T) {
 	}
 }
 
+func TestStudySeparatorsAndTitlesDoNotChangeTheCourses(t *testing.T) {
+	const mappingText = studyMapping + "cbioportal.samples = 'all'"
+	expected, err := readFiles(t, newStudyFiles(nil), "", mappingText)
+	require.NoError(t, err)
+	for _, separator := range []string{"\t", ",", ";"} {
+		for _, title := range []string{"", "Export of \"lung\", 2024\t\t\n\t\t\n\nIdentifiers\tResults\n"} {
+			files := newStudyFiles(map[string]string{patientFile: "PATIENT_ID|COMMENT|BOR\nsecret1|\"a, b; c\"|PR\nsecret2||PD\n||\nsecret3||NE\nsecret4||SD\n\n"})
+			for name, content := range files {
+				files[name] = strings.ReplaceAll(title+content, "\t", separator)
+			}
+			files[sampleFile] = strings.Replace(files[sampleFile], "MSI_TYPE", `"MSI_TYPE"`, 1)
+			result, err := readFiles(t, files, "", mappingText)
+			requireCourses(t, result, err, formatCourses(expected))
+		}
+	}
+}
+
+func TestStudyTableErrorsNameTheRow(t *testing.T) {
+	for content, expected := range map[string]string{
+		"Title\nSUBJECT_CODE_X|BOR\nsecret1|PR\n":             patientFile + " row 2: the header lacks the column patient_id",
+		"PATIENT_ID,COMMENT,BOR\nsecret1,a, b,\n":             patientFile + " row 2: 4 fields, but the header has 3",
+		"PATIENT_ID,COMMENT,BOR\nsecret1,\"a\nb\",PR\n":       "a field cannot contain a line break",
+		"Title\nPATIENT_ID|BOR|BOR\nsecret1|PR|PD\nsecret2\n": patientFile + " row 2: ",
+	} {
+		_, err := readFiles(t, newStudyFiles(map[string]string{patientFile: content}), "", studyMapping)
+		requireError(t, err, expected)
+	}
+}
+
 func TestReadStudyWithCourseFile(t *testing.T) {
 	files := newStudyFiles(map[string]string{"courses.txt": "PATIENT_ID|AGENT|LINE|RESPONSE\nsecret3|Oxaliplatin|1|CR\nsecret3|taxane|2|PD\nsecret2|Newdrug|1|PD\n"})
 	result, err := readFiles(t, files, "", "columns = {therapy = 'AGENT', outcome = 'RESPONSE'}\ndrugs.oxaliplatin = 'platinum'\n"+
@@ -117,7 +146,7 @@ func TestInvalidStudyNamesTheCause(t *testing.T) {
 	for expected, overrides := range map[string]map[string]string{
 		"row 3: the patient id repeats":   {patientFile: "PATIENT_ID|BOR\nsecret|PR\nsecret|PD\n"},
 		"row 2: 3 fields":                 {patientFile: "PATIENT_ID|BOR\nsecret|x|PR\n"},
-		"lacks the column patient_id":     {patientFile: "PATIENT_ID,BOR\nsecret,PR\n"},
+		"lacks the column patient_id":     {patientFile: "PATIENT_ID:BOR\nsecret:PR\n"},
 		"no clinical file has":            {patientFile: "PATIENT_ID|BR\nsecret|PR\n"},
 		"hold the same kind of data":      {"data_mutations_extended.txt": ""},
 		"data_mutations.txt: file has no": {mutationFile: "Hugo_Symbol|Tumor_Sample_Barcode|HGVSp\n"},
