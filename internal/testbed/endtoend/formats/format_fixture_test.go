@@ -81,7 +81,7 @@ func createAuthorityFixture(s *harness.Shell) {
 
 func createClusterFixture(s *harness.Shell) *expectedState {
 	up, cluster := s.StartClusterUp("--sites 4 --regions 1 --max-cases 1000 --stores 3")
-	expected := &expectedState{Outputs: map[string]string{}}
+	expected := &expectedState{NetworkVersion: require.Value(config.LoadNetwork(s.GetPath("cluster/network.toml"))).NetworkVersion, Outputs: map[string]string{}}
 	issueToken := func(subject string) string {
 		return strings.TrimSpace(s.Run("token issue --dir cluster --hospital local --subject " + subject))
 	}
@@ -95,13 +95,13 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 
 	s.Run("query --cluster cluster --biomarker TP53")
 	addedStore := changeDefinitionAndMembers(s)
-	cases, err := os.ReadFile(s.GetPath("cluster/cases/r01/" + fixtureSite + ".csv"))
-	require.NoError(s.T, err)
-	patientID, _, _ := strings.Cut(strings.Split(string(cases), "\n")[1], ",")
+	patientID, _, _ := strings.Cut(strings.Split(readCases(s, fixtureSite), "\n")[1], ",")
 	s.Run("site withdraw " + patientID + fixtureSiteFlag)
 	s.Run("site floor 4" + fixtureSiteFlag)
-	s.Run("site budget --limit 5000" + fixtureSiteFlag)
-	s.Run("site noise 1 --config cluster/nodes/r01-s002/node.toml")
+	s.Run("site budget --limit 5000 --yearly-allowance 300" + fixtureSiteFlag)
+	s.Run("site deny local/denied" + fixtureSiteFlag)
+	s.Run("site noise 1" + formatSiteFlag("r01-s002"))
+	importLaterExports(s)
 
 	s.WriteFile("valid.token", expected.ValidToken)
 	for _, query := range []harness.SavedQuery{
@@ -110,15 +110,22 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 		{ID: "endpoint", Flags: "--cancer-type LUAD --endpoint alive_12m --prior-therapy platinum"},
 		{ID: "rare", Flags: "--cancer-type LUAD --biomarker ALK:I1171N"},
 		{ID: "narrow", Flags: "--cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2"},
+		{ID: "blocks", Flags: "--cancer-type LUNG"},
+		{ID: "regimens", Flags: "--cancer-type LUAD --therapy-level regimen"},
+		{ID: "defined-regimens", Flags: "--cancer-type " + withheldCancerType + " --therapy-level regimen"},
+		{ID: "after", Flags: "--cancer-type LUAD --therapy-level regimen --after platinum"},
+		{ID: "ecog", Flags: "--cancer-type LUAD --ecog 1"},
+		{ID: "withheld", Flags: "--cancer-type " + withheldCancerType},
 	} {
 		s.Run("query --token-file valid.token --url " + cluster.ListAPIURLs()[0] + " --query-id " + query.ID + " " + query.Flags)
 		s.Run("query --cluster cluster " + query.Flags) // adds replay rows to the audit logs
 		expected.Queries = append(expected.Queries, s.ReadQuery(cluster, query.ID, query.Flags))
 	}
 	expected.RequesterProfileCount = len(expected.Queries) - 1 // Two differ only in what is not counted.
-	for _, status := range []string{`"suggestion"`, `"insufficient_evidence"`} {
-		if !slices.ContainsFunc(expected.Queries, func(query harness.SavedQuery) bool { return strings.Contains(query.Answer, status) }) {
-			s.T.Fatalf("no answer of the fixture has the status %s", status)
+	addCompletedFollowUp(s, cluster, expected)
+	for _, text := range []string{`"suggestion"`, `"insufficient_evidence"`, `"blocks":[{`, `"withheld":[{`, `"drugs":["`, `"` + definedRegimen + `"`} {
+		if !slices.ContainsFunc(expected.Queries, func(query harness.SavedQuery) bool { return strings.Contains(query.Answer+query.Packets, text) }) {
+			s.T.Fatalf("no document of the fixture contains %s", text)
 		}
 	}
 	recordTimingsAndLease(s, cluster, lesseeToken)
@@ -129,12 +136,13 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 	require.NoError(s.T, os.RemoveAll(s.GetPath("cluster/nodes/store-2")))
 	up, cluster = s.StartClusterUp("")
 	expected.RecordOutputs = map[string]string{explainCommand: s.Run(explainCommand), recentCommand: s.Run(recentCommand)}
+	expected.SpentPoints, expected.SiteStatuses = readSpentPoints(s, cluster), readSiteStatuses(s, cluster)
+	addPendingFollowUp(s, cluster, expected)
 	s.Run("store backup store-backup --config cluster/nodes/store-0/node.toml")
 	s.Run("site backup site-backup.zip" + fixtureSiteFlag)
 	for _, commandLine := range exportCommands {
 		expected.Outputs[commandLine] = s.Run(commandLine)
 	}
-	expected.SpentPoints = readSpentPoints(s, cluster)
 	up.Stop(syscall.SIGTERM)
 
 	removeCertificateExpiry(s, "cluster/root.pem", "cluster")

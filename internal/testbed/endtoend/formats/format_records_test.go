@@ -18,16 +18,18 @@ import (
 const (
 	explainCommand = "explain --json escalated --cluster cluster"
 	recentCommand  = "get --recent --json --token-file lessee.secret --cluster cluster"
+	definedRegimen = "own regimen"
 )
 
-// changeDefinitionAndMembers adds a therapy, and replaces store-2. It returns the new store node.
+// changeDefinitionAndMembers adds a therapy and a regimen list, and replaces store-2. It returns the new store node.
 func changeDefinitionAndMembers(s *harness.Shell) *harness.Daemon {
 	therapies := "anthracycline\n"
 	for _, therapy := range eligibility.DefaultTherapies() {
 		therapies += strings.Join(append([]string{therapy.Name}, therapy.TargetGenes...), " ") + "\n"
 	}
 	s.WriteFile("therapies.txt", therapies)
-	s.Run("network define --dir cluster --therapies therapies.txt --spread 1s")
+	s.WriteFile("regimens.toml", fmt.Sprintf("[[list]]\nname = 'own'\ncancer_types = ['%s']\nregimens = ['%s = carboplatin', 'paclitaxel']\n", withheldCancerType, definedRegimen))
+	s.Run("network define --dir cluster --therapies therapies.txt --regimens regimens.toml --spread 1s")
 
 	ports, release, err := localcluster.ReservePorts(2)
 	require.NoError(s.T, err)

@@ -53,11 +53,27 @@ type expectedState struct {
 	SpentPoints map[string]uint64
 	// RequesterProfileCount is the number of profiles that the holder of ValidToken has asked for.
 	RequesterProfileCount int
+
+	// The remaining fields are zero in the fixtures before 004.
+	NetworkVersion int
+	// SiteStatuses is the result of readSiteStatuses.
+	SiteStatuses                       map[string]any
+	CompletedFollowUp, PendingFollowUp client.FollowUp
 }
 
 // exportCommands print stored data without changing it.
 var exportCommands = []string{
 	"site audit" + fixtureSiteFlag, catalogCommand, "token list --dir cluster", "token auditor-reads --dir cluster",
+}
+
+// forEachEarlierFixture runs test on the fixtures whose network version can be raised to 4.
+func forEachEarlierFixture(t *testing.T, test func(*harness.Shell, *expectedState)) {
+	forEachFixture(t, func(s *harness.Shell, expected *expectedState) {
+		if expected.NetworkVersion >= 4 {
+			s.T.Skip("the fixture has network version 4")
+		}
+		test(s, expected)
+	})
 }
 
 // forEachFixture runs test in a fresh copy of each fixture.
@@ -162,10 +178,26 @@ func TestStoredFormatsResume(t *testing.T) {
 		}
 
 		// The next version builds on the stored guard history and settings.
-		if report := s.Run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag); !strings.Contains(report, " 0 corrected") || !strings.Contains(report, "no new data") {
+		if report := importCases(s, fixtureSite); !strings.Contains(report, " 0 corrected") || !strings.Contains(report, "no new data") {
 			s.T.Errorf("an import of the same cases corrected patients:\n%s", report)
 		}
 		requireCatalog(s, expected)
+	})
+}
+
+func TestStoredStateOfNetworkVersion4Resumes(t *testing.T) {
+	forEachFixture(t, func(s *harness.Shell, expected *expectedState) {
+		if expected.NetworkVersion < 4 {
+			s.T.Skip("the fixture has an earlier network version")
+		}
+		_, cluster := s.StartClusterUp("")
+		requireFollowUps(s, cluster, expected)
+		for _, saved := range expected.Queries {
+			if output := s.Run("verify --attest --cluster cluster " + saved.ID); !strings.Contains(output, "attested: 4 of 4 sites") {
+				s.T.Errorf("verify --attest %s printed:\n%s", saved.ID, output)
+			}
+		}
+		requireImportState(s, cluster, expected)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Coordinators of the previous release must be able to read every answer until the network's version is raised.
 func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
-	forEachFixture(t, func(s *harness.Shell, _ *expectedState) {
+	forEachEarlierFixture(t, func(s *harness.Shell, _ *expectedState) {
 		s.StartClusterUp("")
 		hasMethodVersion := func(expected int) bool {
 			return fmt.Sprint(s.SubmitQuery("--cancer-type LUAD").Method["version"]) == fmt.Sprint(expected)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestStoredEvidenceGainsItsSectionsWithoutAnImport(t *testing.T) {
-	forEachFixture(t, func(s *harness.Shell, _ *expectedState) {
+	forEachEarlierFixture(t, func(s *harness.Shell, _ *expectedState) {
 		_, cluster := s.StartClusterUp("")
 		readPackets := func() []client.Packet { return s.ListSentPackets(cluster, s.SubmitQuery("--cancer-type LUNG")) }
 		lacksBlocks := func(p client.Packet) bool {
