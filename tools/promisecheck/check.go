@@ -98,6 +98,7 @@ func groupByQuery(in *checkInput) map[string]*queryHistory {
 }
 
 func checkPromises(in *checkInput) violations {
+	slices.SortStableFunc(in.budgets, func(a, b *budgetSample) int { return cmp.Compare(a.Start, b.Start) })
 	found, histories := violations{}, groupByQuery(in)
 	for id, history := range histories {
 		checkRegister(found, id, history)
@@ -321,7 +322,6 @@ func checkBudgets(found violations, in *checkInput) {
 			earlier.CountsDigest = cmp.Or(earlier.CountsDigest, r.CountsDigest)
 		}
 	}
-	slices.SortStableFunc(in.budgets, func(a, b *budgetSample) int { return cmp.Compare(a.Start, b.Start) })
 	for _, sample := range in.budgets {
 		samples[sample.Site] = append(samples[sample.Site], sample)
 	}

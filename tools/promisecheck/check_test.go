@@ -52,9 +52,6 @@ func addLaterAnswer(in *checkInput, firstVersion, laterVersion int) {
 	later.QueryID, later.BodyQueryID = "later", "later"
 	in.answers[0].RefreshedSites, later.RefreshedSites = map[int]int{0: firstVersion}, map[int]int{0: laterVersion}
 	in.answers = append(in.answers, &later)
-	for _, sample := range in.budgets[:3] { // Site s0 stays far from its limit.
-		sample.Limit = 100
-	}
 	in.requests = append(in.requests, &request{Operation: operationSubmit, QueryID: "later", Profile: "LUAD", Start: 2000, End: 2100, Status: 200, IsFinalRead: true})
 }
 
@@ -164,12 +161,36 @@ func TestNewerVersionAndJustifiedRefusalPass(t *testing.T) {
 	}
 }
 
-func TestVersionMayFallNearTheLimit(t *testing.T) {
-	in := buildValidInput()
-	addLaterAnswer(in, 3, 2)
-	in.budgets[2].Spent = 76
-	if found := checkPromises(in); len(found) > 0 {
-		t.Fatalf("violations = %v, expected none", found)
+func TestVersionMayFallOnlyInAPacketWithAnUnsentBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		evidenceCoverage float64
+		// staleSites is nil if the packets were not read.
+		staleSites []int
+		// spent is that of the first sample after the answer. A later sample has the whole limit of 100 spent.
+		spent       int64
+		isViolation bool
+	}{
+		"unsent bound near the limit":   {0.95, []int{0}, 76, false},
+		"unread packets near the limit": {0.95, nil, 76, false},
+		"unsent bound of another site":  {0.95, []int{1}, 76, true},
+		"full coverage":                 {1, nil, 76, true},
+		"near the limit only later":     {0.95, []int{0}, 75, true},
+	} {
+		in := buildValidInput()
+		addLaterAnswer(in, 3, 2)
+		in.answers[1].EvidenceCoverage = test.evidenceCoverage
+		if test.staleSites != nil {
+			packets := *in.packets[0]
+			packets.QueryID, packets.StaleSites = "later", test.staleSites
+			in.packets = append(in.packets, &packets)
+		}
+		for _, sample := range in.budgets[:3] {
+			sample.Limit = 100
+		}
+		in.budgets = append(in.budgets, &budgetSample{Site: "s0", Start: 3000, Limit: 100, Spent: test.spent}, &budgetSample{Site: "s0", Start: 4000, Limit: 100, Spent: 100})
+		if found := checkPromises(in); (len(found["disclosure/version"]) > 0) != test.isViolation {
+			t.Errorf("%s: violations = %v, expected disclosure/version: %t", name, found, test.isViolation)
+		}
 	}
 }
 

@@ -21,14 +21,8 @@ func countDefinitionSwitches(faults []fault, history *queryHistory) (switchCount
 
 // checkEvidenceVersions compares each answer with the answers to its profile that were saved before its first submission.
 // It compares within one definition: a packet has the version that first held it, and a retired therapy can make an older packet exact again.
-// It skips a site that came near its limit, which replays older packets.
 func checkEvidenceVersions(found violations, in *checkInput, histories map[string]*queryHistory) {
-	sites, isNearLimit := in.sites, map[string]bool{}
-	for _, sample := range in.budgets {
-		if computeCommonLimit(sample.Limit)-sample.Spent < computeCost(patientFloor) {
-			isNearLimit[sample.Site] = true
-		}
-	}
+	sites, samplesBySite := in.sites, groupBudgetSamples(in)
 	byProfile := map[string][]*queryHistory{}
 	for _, history := range histories {
 		if switchCount, isCertain := countDefinitionSwitches(in.faults, history); history.answer != nil && isCertain {
@@ -48,13 +42,45 @@ func checkEvidenceVersions(found violations, in *checkInput, histories map[strin
 			}
 			answer := history.answer
 			for index, newest := range newestVersions {
-				isCompared := index < len(sites) && answer.States[index] == stateIncluded && !isNearLimit[sites[index]]
-				if version := max(answer.RefreshedSites[index], 1); isCompared && version < newest {
+				version := max(answer.RefreshedSites[index], 1)
+				hasFallen := index < len(sites) && answer.States[index] == stateIncluded && version < newest
+				if hasFallen && !mayBeStale(history, index, samplesBySite[sites[index]]) {
 					found.add("disclosure/version", "%s: %s has evidence version %d, after an answer with version %d", answer.QueryID, sites[index], version, newest)
 				}
 			}
 		}
 	}
+}
+
+// mayBeStale reports whether the site with siteIndex can have replayed an earlier packet in place of one that it could not pay for.
+// Such a packet has an unsent bound, which lowers the evidence coverage. samples holds the site's budget in time order.
+func mayBeStale(history *queryHistory, siteIndex int, samples []*budgetSample) bool {
+	lacksUnsentBound := len(history.packets) > 0 && !slices.Contains(history.packets[0].StaleSites, siteIndex)
+	if lacksUnsentBound || history.answer.EvidenceCoverage == 1 {
+		return false
+	}
+	next, isCertain := findNextSample(samples, history)
+	return !isCertain || computeCommonLimit(next.Limit)-next.Spent < computeCost(patientFloor)
+}
+
+func groupBudgetSamples(in *checkInput) map[string][]*budgetSample {
+	samplesBySite := map[string][]*budgetSample{}
+	for _, sample := range in.budgets {
+		samplesBySite[sample.Site] = append(samplesBySite[sample.Site], sample)
+	}
+	return samplesBySite
+}
+
+// findNextSample returns the first of samples, which are in time order, after the answer of history was saved.
+// isCertain is false if there is none, or if the limit was different in the last sample before the query.
+func findNextSample(samples []*budgetSample, history *queryHistory) (next *budgetSample, isCertain bool) {
+	compareStart := func(sample *budgetSample, time int64) int { return cmp.Compare(sample.Start, time) }
+	earlierCount, _ := slices.BinarySearchFunc(samples, history.firstSubmitTime, compareStart)
+	nextIndex, _ := slices.BinarySearchFunc(samples, history.savedTime, compareStart)
+	if nextIndex == len(samples) {
+		return nil, false
+	}
+	return samples[nextIndex], samples[max(earlierCount-1, 0)].Limit == samples[nextIndex].Limit
 }
 
 // checkLateSave checks that a 404 is final for the submissions that had ended with 503 before the read started.
@@ -74,14 +100,9 @@ func checkLateSave(found violations, id string, history *queryHistory) {
 	}
 }
 
-// checkRefusals compares each refusal for budget with the site's next sample. It expects in.budgets in time order, and skips
-// a refusal if the limit was different in the previous sample.
+// checkRefusals compares each refusal for budget with the site's next sample. It expects in.budgets in time order.
 func checkRefusals(found violations, in *checkInput, histories map[string]*queryHistory) {
-	samplesBySite := map[string][]*budgetSample{}
-	for _, sample := range in.budgets {
-		samplesBySite[sample.Site] = append(samplesBySite[sample.Site], sample)
-	}
-	compareStart := func(sample *budgetSample, time int64) int { return cmp.Compare(sample.Start, time) }
+	samplesBySite := groupBudgetSamples(in)
 	for id, history := range histories {
 		if history.answer == nil {
 			continue
@@ -90,13 +111,8 @@ func checkRefusals(found violations, in *checkInput, histories map[string]*query
 			if index >= len(in.sites) {
 				continue
 			}
-			samples := samplesBySite[in.sites[index]]
-			earlierCount, _ := slices.BinarySearchFunc(samples, history.firstSubmitTime, compareStart)
-			nextIndex, _ := slices.BinarySearchFunc(samples, history.savedTime, compareStart)
-			if nextIndex == len(samples) || samples[max(earlierCount-1, 0)].Limit != samples[nextIndex].Limit {
-				continue
-			}
-			if next := samples[nextIndex]; getSpendableLimit(history, next.Limit)-next.Spent >= computeCost(patientFloor) {
+			next, isCertain := findNextSample(samplesBySite[in.sites[index]], history)
+			if isCertain && getSpendableLimit(history, next.Limit)-next.Spent >= computeCost(patientFloor) {
 				found.add("budget/refusal", "%s: %s refused, but had spent %d of %d at %d", id, next.Site, next.Spent, next.Limit, next.Start)
 			}
 		}

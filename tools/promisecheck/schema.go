@@ -69,7 +69,8 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 	for _, site := range document.Sites {
 		_, isKnown := slices.BinarySearch(sites, site.Site)
 		// A site that withheld keeps the bound that it sent if it then refuses, or misses the second request.
-		isSentBound := document.MethodVersion >= 4 && slices.Contains(withheldBounds, site.CatalogBound)
+		isUnheard := site.State == "refused" || site.State == "missing"
+		isSentBound := document.MethodVersion >= 4 && isUnheard && slices.Contains(withheldBounds, site.CatalogBound)
 		isBoundValid := isRoundedBound(site.CatalogBound) || isSentBound
 		if site.Reason == "duplicate" {
 			isBoundValid = site.State == "refused" && document.isDuplicateBound(site.CatalogBound)

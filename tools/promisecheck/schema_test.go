@@ -46,9 +46,13 @@ func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
 func TestUnheardSiteMayKeepItsWithheldBound(t *testing.T) {
 	for _, test := range []struct {
 		methodVersion, bound int
+		state, reason        string
 		isValid              bool
-	}{{4, 10, true}, {4, 9, false}, {3, 10, false}} {
-		body := fmt.Appendf(nil, `{"method_version": %d, "sites": [{"site": "s1", "state": "missing", "reason": "late", "catalog_bound": %d}]}`, test.methodVersion, test.bound)
+	}{
+		{4, 10, "missing", "late", true}, {4, 10, "refused", "budget_exhausted", true},
+		{4, 9, "missing", "late", false}, {3, 10, "missing", "late", false}, {4, 10, "included", "", false}, {4, 10, "abstained", "", false},
+	} {
+		body := fmt.Appendf(nil, `{"method_version": %d, "sites": [{"site": "s1", "state": %q, "reason": %q, "catalog_bound": %d}]}`, test.methodVersion, test.state, test.reason, test.bound)
 		if _, schemaErr, _ := decodePackets(body, []string{"s1"}); (schemaErr == nil) != test.isValid {
 			t.Errorf("%+v: schema error = %v", test, schemaErr)
 		}

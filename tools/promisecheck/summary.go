@@ -103,6 +103,7 @@ type packetsSummary struct {
 	HeardBound         int
 	UnheardBound       int
 	WithheldBounds     map[int]int // by site index; UnheardBound includes them
+	StaleSites         []int       // indexes of the sites whose packet has an unsent bound
 	SitePatientCounts  []int32     // by site index
 	SiteCountsHashes   []uint32    // hashCounts of each packet, by site index
 	SiteSectionsHashes []uint32    // hashSections of each packet, by site index; nil before method version 4
@@ -229,6 +230,9 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		if index := builder.setState(packet.Site, stateIncluded); index < len(sites) && sites[index] == packet.Site {
 			summary.SitePatientCounts[index] = int32(packet.PatientCount)
 			summary.SiteCountsHashes[index] = hashCounts(packet.Responders, packet.NonResponders)
+			if packet.UnsentBound > 0 {
+				summary.StaleSites = append(summary.StaleSites, index)
+			}
 			if summary.SiteSectionsHashes != nil {
 				summary.SiteSectionsHashes[index] = hashSections(packet.Partners, packet.Excluded, packet.MostlyAltered)
 			}
