@@ -48,8 +48,8 @@ func TestWriteFormatFixture(t *testing.T) {
 	content, err := json.MarshalIndent(createClusterFixture(s), "", " ")
 	require.NoError(t, err)
 	s.WriteFile(expectedFileName, string(content))
-	// Process logs hold paths of this machine.
-	for _, pattern := range []string{"*.log", "*.token", "cluster/nodes/*/node.log"} {
+	// Process logs hold paths of this machine, and site-backup.zip has the format of a refresh's backup.
+	for _, pattern := range []string{"*.log", "*.token", "cluster/nodes/*/node.log", "cluster/nodes/*/backups/*"} {
 		paths, _ := filepath.Glob(s.GetPath(pattern))
 		for _, path := range paths {
 			require.NoError(t, os.Remove(path))
@@ -80,7 +80,7 @@ func createAuthorityFixture(s *harness.Shell) {
 }
 
 func createClusterFixture(s *harness.Shell) *expectedState {
-	up, cluster := s.StartClusterUp("--sites 4 --regions 1 --max-cases 1000 --stores 3")
+	up, cluster := s.StartClusterUp("--sites 4 --regions 1 --max-cases 400 --stores 3")
 	expected := &expectedState{NetworkVersion: require.Value(config.LoadNetwork(s.GetPath("cluster/network.toml"))).NetworkVersion, Outputs: map[string]string{}}
 	issueToken := func(subject string) string {
 		return strings.TrimSpace(s.Run("token issue --dir cluster --hospital local --subject " + subject))
@@ -121,9 +121,10 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 		s.Run("query --cluster cluster " + query.Flags) // adds replay rows to the audit logs
 		expected.Queries = append(expected.Queries, s.ReadQuery(cluster, query.ID, query.Flags))
 	}
-	expected.RequesterProfileCount = len(expected.Queries) - 1 // Two differ only in what is not counted.
+	expected.RequesterProfileCount = len(expected.Queries) - 3 // The endpoint, prior therapies and the level make no further profile.
 	addCompletedFollowUp(s, cluster, expected)
-	for _, text := range []string{`"suggestion"`, `"insufficient_evidence"`, `"blocks":[{`, `"withheld":[{`, `"drugs":["`, `"` + definedRegimen + `"`} {
+	addStaleReplay(s, cluster, expected)
+	for _, text := range []string{`"suggestion"`, `"insufficient_evidence"`, `"blocks":[{`, `"withheld":[{`, `"drugs":["`, `"unsent_bound"`, `"` + definedRegimen + `"`} {
 		if !slices.ContainsFunc(expected.Queries, func(query harness.SavedQuery) bool { return strings.Contains(query.Answer+query.Packets, text) }) {
 			s.T.Fatalf("no document of the fixture contains %s", text)
 		}

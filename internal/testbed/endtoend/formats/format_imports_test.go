@@ -25,6 +25,8 @@ const (
 	firstGuardedCount, addedGuardedCount = 12, 5
 	// followUpCancerType has patients at every site but fixtureSite.
 	followUpCancerType = "ANSC"
+	// staleCancerType has patients at refreshedSite, which can pay only for the packet of an earlier import.
+	staleCancerType = "VSC"
 )
 
 const (
@@ -64,18 +66,28 @@ func importLaterExports(s *harness.Shell) {
 		importCases(s, fixtureSite)
 		s.SubmitQuery("--cancer-type " + guardedCancerType)
 	}
+	appendPatients(s, refreshedSite, staleCancerType, 0, 12)
 	for _, site := range []string{"r01-s002", refreshedSite, returningSite} {
 		appendPatients(s, site, withheldCancerType, 0, 800)
 		appendPatients(s, site, followUpCancerType, 0, 40)
 		importCases(s, site)
 	}
+	s.SubmitQuery("--cancer-type " + staleCancerType)
 
+	appendPatients(s, refreshedSite, staleCancerType, 12, 5)
 	renamer := strings.NewReplacer("\n"+followUpCancerType+"-0,", "\nmerged,", ",platinum,CR,NOTCH1", ",platinum,gone,NOTCH1")
 	s.WriteFile(formatCasePath(refreshedSite), renamer.Replace(readCases(s, refreshedSite)))
 	directory := "cluster/nodes/" + refreshedSite
 	s.WriteFile(directory+"/mapping.toml", "version = 1\n[outcomes]\ngone = 'CR'\n[patients]\n'"+followUpCancerType+"-0' = 'merged'\n")
 	s.WriteFile(directory+"/refresh.toml", "version = 1\nbackup_dir = 'backups'\ncommand = ['cat', '../../../"+formatCasePath(refreshedSite)+"']\n")
 	s.Run("site refresh" + formatSiteFlag(refreshedSite))
+}
+
+// addStaleReplay lowers the limit of refreshedSite to what it has spent, so it must follow every query that costs points.
+func addStaleReplay(s *harness.Shell, cluster *manifest.Manifest, expected *expectedState) {
+	s.Run(fmt.Sprint("site budget --limit ", readSpentPoints(s, cluster)[refreshedSite], formatSiteFlag(refreshedSite)))
+	const flags = "--cancer-type " + staleCancerType
+	expected.Queries = append(expected.Queries, s.ReadQuery(cluster, s.SubmitQuery("--query-id stale "+flags).QueryID, flags))
 }
 
 // readSiteStatuses returns the members of each site's status that only a command changes, by site and path.
@@ -114,8 +126,8 @@ func requireImportState(s *harness.Shell, cluster *manifest.Manifest, expected *
 	s.Run("site withdraw " + followUpCancerType + "-0" + formatSiteFlag(refreshedSite)) // It fails unless the merged id excludes its patient.
 
 	// The remaining patients differ by one from those of the last version but one, which only the guard's history holds.
-	cases := readCases(s, fixtureSite)
-	s.WriteFile(formatCasePath(fixtureSite), cases[:strings.Index(cases, fmt.Sprintf("%s-%d,", guardedCancerType, firstGuardedCount+1))])
+	cases, _, _ := strings.Cut(readCases(s, fixtureSite), fmt.Sprintf("%s-%d,", guardedCancerType, firstGuardedCount+1))
+	s.WriteFile(formatCasePath(fixtureSite), cases)
 	s.Run("site import --confirm-removals " + formatCasePath(fixtureSite) + fixtureSiteFlag)
 	packets := s.ListSentPackets(cluster, s.SubmitQuery("--cancer-type "+guardedCancerType))
 	if !slices.EqualFunc(packets, []int{firstGuardedCount}, func(packet client.Packet, count int) bool { return packet.PatientCount == count }) {
