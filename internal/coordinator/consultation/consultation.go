@@ -200,7 +200,9 @@ func (b *builder) needsMorePatients() bool {
 // broadenProfile stops at the first rankable therapy. Going on to the first suggestion would select a chance result.
 // If no step has one, it keeps the first figures.
 func (b *builder) broadenProfile(ctx context.Context) {
-	if !b.needsMorePatients() || lacksEndpoint(b.Exact.Answer) {
+	if awaitsImports(b.Exact.Answer) {
+		b.Notes = append(b.Notes, "Too many sites cannot match an earlier therapy or the performance status now. After an upgrade, each needs a new import for that.")
+	} else if !b.needsMorePatients() || lacksEndpoint(b.Exact.Answer) {
 		return
 	}
 	answer, canClosestRank := b.Exact.Answer, hasEnoughPatients(b.Exact.Answer)
@@ -224,7 +226,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		if isRankable && !isThinnedByTestResult(result, b.Interpretation.Relaxations[index+1:]) {
 			return
 		}
-		if hasUnheardEvidence(answer) {
+		if hasUnheardEvidence(answer) && !awaitsImports(answer) {
 			b.Notes = append(b.Notes, "Broadening stopped at "+relaxed+", because sites that may hold such patients were not heard. Ask again later.")
 			b.CanRetry = view.CanRetry
 			return

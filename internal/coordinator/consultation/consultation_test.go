@@ -48,6 +48,9 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Warnings = eligibility.FindWarnings(tumor, definition.DefaultDefinition().ListAssessedRows(tumor), []string{"taxane"})
 		case "site_coverage":
 			answer.Reasons, answer.Missing = []string{outcome}, []client.UnheardSite{{Site: "s0"}}
+		case "unavailable", "offline":
+			answer.Reasons = []string{"site_coverage", "evidence_coverage"}
+			answer.Missing = []client.UnheardSite{{Reason: outcome}, {Reason: "unavailable"}, {Reason: "offline"}}
 		default:
 			answer.Reasons = strings.Fields(outcome)
 		}

@@ -9,6 +9,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // A consultation at regimen level asks each of its profiles at class level too, concurrently, and shows one of the two answers.
@@ -97,8 +98,22 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
 }
 
-// lacksDimension reports whether step keeps a criterion that most sites do not record, and for which answer has no packet.
+// lacksDimension reports whether step keeps a criterion that most sites do not record, and for which answer has no packet,
+// or one for which answer awaits imports.
 func lacksDimension(answer *client.Answer, step client.Profile) bool {
 	isCriterionUnrecorded := !answer.Profile.IsRegimenLevel() && hasWarning(answer, client.WarningDimensionNotRecorded)
-	return isCriterionUnrecorded && len(answer.Included) == 0 && step.After+step.ECOG != ""
+	return (isCriterionUnrecorded && len(answer.Included) == 0 || awaitsImports(answer)) && step.After+step.ECOG != ""
+}
+
+// awaitsImports reports whether answer escalates mainly for sites that are online and cannot match its earlier therapy or
+// performance status, as after an upgrade until their next import. A profile without that criterion hears them, so it hides no patients.
+func awaitsImports(answer *client.Answer) bool {
+	unavailableCount := 0
+	for _, site := range answer.Missing {
+		if site.Reason == evidence.ReasonUnavailable.String() {
+			unavailableCount++
+		}
+	}
+	hasCriterion := !answer.Profile.IsRegimenLevel() && answer.Profile.After+answer.Profile.ECOG != ""
+	return hasCriterion && hasUnheardEvidence(answer) && 2*unavailableCount > len(answer.Missing)
 }
