@@ -7,8 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
+
+	"github.com/gofrs/flock"
 )
+
+// minCoreCountForTwoPackages is the number of cores on which one package's queries meet their deadlines during another's builds and imports.
+const minCoreCountForTwoPackages = 4
 
 var (
 	// Executable is the path of the binary under test.
@@ -27,6 +33,13 @@ func Main(m *testing.M) {
 
 // runTests relies on the test framework to exit with the result of m.Run.
 func runTests(m *testing.M) error {
+	if runtime.NumCPU() < minCoreCountForTwoPackages && !testing.Short() {
+		lock := flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("oncopool-endtoend-%d.lock", os.Getuid())))
+		if err := lock.Lock(); err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	if *Executable == "" && !testing.Short() {
 		directory, err := os.MkdirTemp("", "oncopool-binary")
 		if err != nil {
