@@ -18,6 +18,19 @@ Two liveness polls must agree. After a pause of the process, the first one runs 
 With the change and a margin of 100 ms, no response of 703 took over 3 s. But 8 still took 2.9 s: they waited for the requester's profile count, before the entry.
 That wait now ends with the outage too.
 
+## The end of a partition
+
+The early refusal made the end of an outage later for a client without retries. After a cut of 14 s, two of three store nodes reconnect within 1 s, and then wait 1.5 s for the third.
+Release 26a3691 held the requests of that time and answered them. Now they got 503 at once, which a reproduction of an earlier fault noticed in only some of its runs.
+
+| build | start of the last failed request, after the heal |
+|---|---|
+| 26a3691 | 0.5 to 1.5 s in 5 heals |
+| refusing at once | 1.6 to 2.4 s in 7 heals, 5 of them over the reproduction's 2 s |
+| **no outage for 2 s after a majority has reconnected** | 0.5 to 1.4 s in 10 heals |
+
+The connections' state still cannot show that the store works, but their age shows that it is about to. If it then does not recover, those queries get their 503 up to 2 s later.
+
 ## The hedge of a slow query
 
 A client that completed other calls at a coordinator took it for overloaded, and never hedged there: a query that waited for a late site failed if the coordinator was lost after 1.2 s.

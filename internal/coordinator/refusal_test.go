@@ -52,6 +52,26 @@ func TestQueryWaitsOutAShortStallOfTheStore(t *testing.T) {
 	})
 }
 
+func TestQueryWaitsForAStoreThatRecoversAfterAReconnection(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		reconnect := func() {
+			c.store.connectTime.Store(time.Now())
+			time.Sleep(200 * time.Millisecond)
+		}
+		c.store.pause()
+		time.Sleep(14 * time.Second)
+		reconnect()
+		refused := c.submit(rareProfile)
+		c.requireUnavailable(refused)
+		if refused.latency < 1500*time.Millisecond || refused.latency > 2200*time.Millisecond {
+			t.Errorf("without a recovery the query got %q after %v, expected 1.5 to 2.2 s", refused.err, refused.latency)
+		}
+		reconnect()
+		time.AfterFunc(1300*time.Millisecond, c.store.resume)
+		c.requireFullAnswer(c.submit(rareProfile), 2*time.Second)
+	})
+}
+
 func TestStartingEntryRefusesAtOnce(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		c.coordinators[1].kill()

@@ -53,6 +53,7 @@ type services struct {
 type storeClient interface {
 	kv.Client
 	liveness.Asker
+	GetMajorityConnectTime() time.Time
 }
 
 // startServices returns services that run until ctx is done. The caller must call setNetwork and servePeers.
@@ -69,9 +70,9 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	})
 	s.entry = entry.Start(ctx, entry.Options{
 		Store: store, Witnesses: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
-		Catalogs: s.relay.GetHolder(),
-		Timings:  timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
-		Peers:    peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+		Catalogs: s.relay.GetHolder(), GetStoreConnectTime: store.GetMajorityConnectTime,
+		Timings: timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
+		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	return s
 }

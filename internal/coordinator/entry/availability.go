@@ -18,6 +18,10 @@ const (
 	storeOutageDelay = 1500 * time.Millisecond
 )
 
+// storeRecoveryPeriod covers the 1.5 s for which a bare majority of the store waits for its peers after a partition.
+// In that time after a reconnection, a query is best held: it is answered within its deadline, and no other entry can do so sooner.
+const storeRecoveryPeriod = 2 * time.Second
+
 var (
 	errStarting    = errors.New("this coordinator is starting: no store quorum has returned the roster yet")
 	errCutOff      = errors.New("this coordinator is cut off: neither a quorum of store nodes nor most coordinators respond to it")
@@ -45,11 +49,12 @@ func newAvailability() *availability {
 }
 
 // findOutageCause returns why an entry cannot serve, or nil.
-func findOutageCause(storeDelay time.Duration, areMostRelaysSilent bool) error {
+func (e *Entry) findOutageCause(areMostRelaysSilent bool) error {
+	storeDelay := e.Mirror.GetStoreDelay()
 	switch {
 	case storeDelay >= cutOffDelay && areMostRelaysSilent:
 		return errCutOff
-	case storeDelay >= storeOutageDelay:
+	case storeDelay >= storeOutageDelay && time.Since(e.GetStoreConnectTime()) >= storeRecoveryPeriod:
 		return errStoreOutage
 	}
 	return nil

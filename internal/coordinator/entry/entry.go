@@ -31,6 +31,8 @@ type Options struct {
 	Witnesses  liveness.Asker
 	Mirror     *roster.Mirror
 	Definition *definition.Definition
+	// GetStoreConnectTime returns since when Store has been connected to a majority of its nodes, or the zero time.
+	GetStoreConnectTime func() time.Time
 	// Catalogs holds those of the coordinator's relay.
 	Catalogs *coverage.Holder
 	// Mesh carries the calls to other coordinators. Its owner passes its connections to AcceptRelay.
@@ -86,11 +88,11 @@ func Start(ctx context.Context, options Options) *Entry {
 			}
 			if !e.Mesh.HasRelayLinks() {
 				e.machine.Suspend(now)
-				e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.Mesh.CheckEntries() != nil))
+				e.availability.recordPoll(e.findOutageCause(e.Mesh.CheckEntries() != nil))
 				return
 			}
 			e.pollDetector(now)
-			e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.machine.areMostRelaysSilent(now)))
+			e.availability.recordPoll(e.findOutageCause(e.machine.areMostRelaysSilent(now)))
 		})
 	})
 	return e

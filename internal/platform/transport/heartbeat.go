@@ -54,6 +54,9 @@ type heartbeat struct {
 	silentPollCount int
 }
 
+// OpenedAt returns when the connection was established.
+func (c *Conn) OpenedAt() time.Time { return c.heartbeat.openedAt }
+
 // RoundTrip returns the shortest recent round trip, or 0 before the first measurement.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.heartbeat.roundTrip.Load()) }
 

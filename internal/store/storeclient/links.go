@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -27,6 +28,22 @@ func (s *linkSet) addNode(link, copyLink *transport.Link, cancel context.CancelF
 
 // ListLinks returns the link to each node, for diagnostic calls. The caller must not modify the slice.
 func (c *Client) ListLinks() []*transport.Link { return c.linkSet.Load().links }
+
+// GetMajorityConnectTime returns since when the client has been connected to a majority of the nodes, or the zero time if it is not.
+func (c *Client) GetMajorityConnectTime() time.Time {
+	links := c.ListLinks()
+	var times []time.Time
+	for _, link := range links {
+		if conn := link.Conn(); conn != nil {
+			times = append(times, conn.OpenedAt())
+		}
+	}
+	if len(times) <= len(links)/2 {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(links)/2]
+}
 
 func (c *Client) getCopyConns() connSet { return getConns(c.linkSet.Load().copyLinks) }
 
