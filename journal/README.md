@@ -115,6 +115,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The cost of a query at the sites and in the transport](site-query-cost.md) | current |
 | [Wake-ups of a mostly idle site](site-wakeups.md) | current |
 | [The size of a node, and its cost per round](node-size.md) | current |
+| [The disk operations of a site](site-disk-operations.md) | current |
 | [Measurements on separate machines](field-measurements.md) | current |
 | [Growth to 2,000 sites, and more machines](growth.md) | current |
 | [The baseline](baseline.md) | superseded by [benchmark-conditions](benchmark-conditions.md) |

@@ -153,7 +153,7 @@ func BenchmarkColdBatches(b *testing.B) {
 					}
 				}
 				batch.answerRequests()
-				require.NoError(b, batch.responder.ledger.Commit())
+				require.NoError(b, batch.responder.commitCharges())
 			}
 		}
 		elapsed += time.Since(start)

@@ -31,6 +31,8 @@ func TestHoldDelaysFirstReleasesUntilTheImportEnds(t *testing.T) {
 		n.startRequest(testRequest{profileKey: getGroupKey(1)})
 		n.expectPatientCount(getGroupKey(0), 40) // follows the held request on its stream
 		n.sendCommand(control.Command{HoldAtReleaseCount: new(len(sent.IDs))})
+		// Within one batch, the deferral follows the replay.
+		require.WaitUntil(t, testTimeout, "the deferral arrives", func() bool { return n.deferralCount.Load() > int64(round) })
 		if count := n.deferralCount.Load(); count != int64(round+1) {
 			t.Errorf("the site sent %d deferrals, expected %d", count, round+1)
 		}

@@ -63,12 +63,12 @@ func loadHistory(dataDirectory string, auditLog *audit.Log, logger *slog.Logger)
 func (s *site) commitLedger(context.Context) error {
 	s.commitPacer.waitForPause()
 	start := time.Now()
-	stopWatchdog := startWatchdog(time.AfterFunc, ledger.CommitTimeout, func() {
+	stopWatchdog := startWatchdog(time.AfterFunc, s.commitPacer.getCommitTimeout(), func() {
 		if s.ledger.ExpireCommit() {
 			s.logger.Warn("the site sends no first release", "error", ledger.ErrCommitTimeout)
 		}
 	})
-	err := s.ledger.Commit()
+	err := s.commitCharges()
 	stopWatchdog()
 	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 	return err

@@ -3,20 +3,25 @@ package site
 import (
 	"sync"
 	"time"
+
+	"tolvera.example/oncopool/internal/site/ledger"
 )
 
-// See journal/query-path.md and journal/node-size.md for the measurements behind these values.
+// See journal/query-path.md and journal/site-disk-operations.md for the measurements behind these values.
 const (
 	// A commit that takes longer than fastCommitDuration is followed by a pause of
 	// commitPauseFactor times the excess, which keeps a shared disk out of saturation.
 	fastCommitDuration = 2 * time.Millisecond
 	commitPauseFactor  = 8
 	maxCommitPause     = 30 * time.Millisecond
-	// A disk is congested if two consecutive commits queue for over congestedQueueingDelay.
-	// The pause is then congestedPauseFactor times that excess.
-	congestedQueueingDelay = 10 * time.Millisecond
-	congestedPauseFactor   = 10
-	maxCongestedPause      = 500 * time.Millisecond
+	// The backoff grows by half of the queueing delay above targetQueueingDelay, which is more than a busy
+	// processor causes. It shrinks by 1/backoffDecayDivisor after a commit below the target.
+	targetQueueingDelay = 50 * time.Millisecond
+	backoffDecayDivisor = 8
+	maxBackoff          = 1200 * time.Millisecond
+	// A disk is congested for congestedCommitTimeout after a commit whose queueing delay and backoff add up to minCongestedDelay.
+	minCongestedDelay      = 200 * time.Millisecond
+	congestedCommitTimeout = 6 * time.Second
 )
 
 // commitPacer spaces the ledger's commits on a slow disk, so that each carries more charges.
@@ -24,8 +29,10 @@ const (
 // Sites that saturate a shared disk get one commit each per turn, wherever they wait. A charge that arrives
 // during a pause joins the next commit, whereas one that arrives while a commit queues needs another turn.
 type commitPacer struct {
-	mutex    sync.Mutex
-	pauseEnd time.Time
+	mutex                   sync.Mutex
+	pauseEnd, congestionEnd time.Time
+	// backoff is the part of a turn that the site spends outside the disk's queue.
+	backoff time.Duration
 	// minDuration estimates a commit on the idle disk, starting from the first sync of the process.
 	minDuration      time.Duration
 	previousDuration time.Duration
@@ -35,11 +42,24 @@ type commitPacer struct {
 func (p *commitPacer) startPause(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	now := time.Now()
+	idleTime := max(now.Add(-duration).Sub(p.pauseEnd), 0)
+	p.backoff -= min(idleTime, p.backoff)
 	p.minDuration = min(p.minDuration, duration)
+	queueingDelay := duration - p.minDuration
+	if queueingDelay <= targetQueueingDelay {
+		p.backoff -= p.backoff / backoffDecayDivisor
+	} else {
+		// One slow commit is no queue.
+		excess := max(min(duration, p.previousDuration)-p.minDuration-targetQueueingDelay, 0)
+		p.backoff = min(p.backoff+excess/2, maxBackoff)
+	}
+	p.congestionEnd = time.Time{}
+	if queueingDelay+p.backoff >= minCongestedDelay {
+		p.congestionEnd = now.Add(congestedCommitTimeout)
+	}
 	pause := min(commitPauseFactor*(duration-fastCommitDuration), maxCommitPause)
-	queueingDelay := min(duration, p.previousDuration) - p.minDuration
-	congestedPause := min(congestedPauseFactor*(queueingDelay-congestedQueueingDelay), maxCongestedPause)
-	p.pauseEnd, p.previousDuration = time.Now().Add(max(pause, congestedPause)), duration
+	p.pauseEnd, p.previousDuration = now.Add(max(pause, p.backoff)), duration
 }
 
 // waitForPause returns when the next commit is due.
@@ -48,4 +68,20 @@ func (p *commitPacer) waitForPause() {
 	pauseEnd := p.pauseEnd
 	p.mutex.Unlock()
 	time.Sleep(time.Until(pauseEnd))
+}
+
+// isCongested reports whether the disk has recently completed a commit, but only after a long queue.
+// A charge that is late then is so because of load, and a retry of its query finds it paid.
+func (p *commitPacer) isCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.congestionEnd.IsZero() && time.Now().Before(p.congestionEnd)
+}
+
+// getCommitTimeout returns the duration after which a commit that starts now shows a blocked disk.
+func (p *commitPacer) getCommitTimeout() time.Duration {
+	if p.isCongested() {
+		return congestedCommitTimeout
+	}
+	return ledger.CommitTimeout
 }

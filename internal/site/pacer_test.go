@@ -4,6 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestOnlyASlowCommitDelaysTheNext(t *testing.T) {
@@ -21,24 +24,38 @@ func TestOnlyASlowCommitDelaysTheNext(t *testing.T) {
 
 func TestOnlyACongestedDiskGetsALongPause(t *testing.T) {
 	const ms = time.Millisecond
+	longQueue := []time.Duration{ms, 1451 * ms, 1451 * ms, 1451 * ms}
 	for name, test := range map[string]struct {
 		durations []time.Duration
-		expected  time.Duration
+		// idleTime precedes the last commit.
+		idleTime      time.Duration
+		expectedPause time.Duration
+		isCongested   bool
 	}{
-		"one slow commit":        {[]time.Duration{ms, 200 * ms}, maxCommitPause},
-		"a disk that is slow":    {[]time.Duration{40 * ms, 45 * ms, 45 * ms}, maxCommitPause},
-		"a queue":                {[]time.Duration{ms, 41 * ms, 61 * ms}, 300 * ms},
-		"a long queue":           {[]time.Duration{ms, time.Second, time.Second}, maxCongestedPause},
-		"a queue that has ended": {[]time.Duration{ms, time.Second, time.Second, ms}, 0},
+		"one slow commit":        {[]time.Duration{ms, 300 * ms}, 0, maxCommitPause, true},
+		"a disk that is slow":    {[]time.Duration{400 * ms, 405 * ms, 405 * ms}, 0, maxCommitPause, false},
+		"a busy processor":       {[]time.Duration{ms, 41 * ms, 51 * ms, 41 * ms}, 0, maxCommitPause, false},
+		"a queue":                {[]time.Duration{ms, 251 * ms, 451 * ms, 251 * ms}, 0, 200 * ms, true},
+		"a long queue":           {longQueue, 0, maxBackoff, true},
+		"a queue that has ended": {append(longQueue, ms), 0, maxBackoff * 7 / 8, true},
+		"the next burst":         {append(longQueue, ms), time.Minute, 0, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, start := commitPacer{minDuration: time.Second}, time.Now()
-			for _, duration := range test.durations {
+			pacer := commitPacer{minDuration: time.Second}
+			for index, duration := range test.durations {
+				if pacer.waitForPause(); index == len(test.durations)-1 {
+					time.Sleep(test.idleTime)
+				}
+				time.Sleep(duration)
 				pacer.startPause(duration)
 			}
-			if pacer.waitForPause(); time.Since(start) != test.expected {
-				t.Errorf("%s: the next commit starts after %v, expected %v", name, time.Since(start), test.expected)
+			start := time.Now()
+			pacer.waitForPause()
+			if time.Since(start) != test.expectedPause || pacer.isCongested() != test.isCongested {
+				t.Errorf("%s: got a pause of %v and isCongested %v, expected %v and %v", name, time.Since(start), pacer.isCongested(), test.expectedPause, test.isCongested)
 			}
+			time.Sleep(congestedCommitTimeout)
+			require.Equal(t, pacer.getCommitTimeout(), ledger.CommitTimeout)
 		})
 	}
 }

@@ -33,6 +33,8 @@ type batchScratch struct {
 	replayedParts []cachedPart
 	replayIndexes []int
 	replays       []audit.Replay
+	// pendingParts replaces replayedParts in responder.recordReplays.
+	pendingParts []*pendingPart
 	// substitutes backs the entries of addSubstitute.
 	substitutes []byte
 }

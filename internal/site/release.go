@@ -87,9 +87,10 @@ func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now
 		p.waitCount.Add(1)
 		p.areSectionsDue = r.ledger.Submit(&total.charge)
 	}
-	if p.areSectionsDue {
+	if p.areSectionsDue || r.commitPacer.isCongested() {
 		sendDeferral(writer, request.ID)
-	} else {
+	}
+	if !p.areSectionsDue {
 		p.submitSections()
 	}
 	p.endWait()
@@ -141,7 +142,15 @@ func (p *pendingRelease) endWait() {
 		p.endWait()
 		return
 	}
-	p.complete()
+	if p.parts[0].isAllowed() {
+		p.responder.addPacket(p)
+		return
+	}
+	p.completeWithoutPacket()
+	p.recycle()
+}
+
+func (p *pendingRelease) recycle() {
 	for index := range p.partCount {
 		p.parts[index] = pendingPart{charge: ledger.Charge{Done: p.parts[index].charge.Done}}
 	}
@@ -149,17 +158,10 @@ func (p *pendingRelease) endWait() {
 	releasePool.Put(p)
 }
 
-// complete acts on the ledger's outcomes.
-func (p *pendingRelease) complete() {
+// completeWithoutPacket acts on the outcome of a total that the ledger has not allowed.
+func (p *pendingRelease) completeWithoutPacket() {
 	r := p.responder
 	switch p.parts[0].outcome {
-	case ledger.Released, ledger.Replayed:
-		// A withdrawal or a pause during the fsync also stops this packet.
-		if r.current.Load().selectDefinition(p.cache.definitionID) == p.cache {
-			p.sendPacket()
-		} else {
-			p.repeatRequest()
-		}
 	case ledger.Resumed:
 		p.repeatRequest()
 	case ledger.OverBudget:
@@ -179,7 +181,6 @@ type sectionSet [len(disclosure.PartNames)]bool
 
 // sendPacket sends the total, and each section of which every part has an audit record for this request.
 func (p *pendingRelease) sendPacket() {
-	p.recordReplays()
 	r, omitted, outcome := p.responder, p.listOmittedSections(), outcomeReplayed
 	if p.parts[0].outcome == ledger.Released {
 		outcome = outcomeReleased
@@ -201,31 +202,6 @@ func (p *pendingRelease) listOmittedSections() (omitted sectionSet) {
 	areBlocksOmitted := omitted[disclosure.PartBlock] || omitted[disclosure.PartRemainder]
 	omitted[disclosure.PartBlock], omitted[disclosure.PartRemainder] = areBlocksOmitted, areBlocksOmitted
 	return omitted
-}
-
-// recordReplays logs the parts to be sent that another request paid for. Those that it cannot log become ledger.Unavailable.
-func (p *pendingRelease) recordReplays() {
-	p.cache.mutex.Lock()
-	defer p.cache.mutex.Unlock()
-	omitted, request := p.listOmittedSections(), &p.parts[0].charge.Request
-	replayed, replays := make([]*pendingPart, 0, maxPartCount), make([]audit.Replay, 0, maxPartCount)
-	for index := range p.partCount {
-		part := &p.parts[index]
-		if part.isAllowed() {
-			part.cached.markReleased()
-		}
-		if part.outcome == ledger.Replayed && !omitted[part.cached.getKind()] {
-			replayed = append(replayed, part)
-			replays = append(replays, audit.Replay{QueryHash: request.QueryHash, Requester: []byte(request.Requester), Reference: part.cached.getAuditReference()})
-		}
-	}
-	if len(replays) == 0 {
-		return
-	}
-	getRelease := func(index int) audit.Release { return replayed[index].charge.Release }
-	for _, part := range replayed[p.responder.auditLog.RecordReplays(p.responder.getTime(), replays, getRelease):] {
-		part.outcome = ledger.Unavailable
-	}
 }
 
 // removeSections returns message, which holds a packet, without the omitted sections.

@@ -27,7 +27,9 @@ type responder struct {
 	// catalogKey is nil until the site has the key.
 	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
-	current atomic.Pointer[replyCache]
+	current     atomic.Pointer[replyCache]
+	packets     packetBatch
+	commitPacer commitPacer
 }
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request) {

@@ -47,7 +47,6 @@ type site struct {
 	// heldAt is the start of the hold of first releases, or nil.
 	heldAt       atomic.Pointer[time.Time]
 	preloaded    atomic.Pointer[preloadedVersion]
-	commitPacer  commitPacer
 	attestations attestationQueue
 	ownsProcess  bool
 	// view is the outcome of the last reconciliation.

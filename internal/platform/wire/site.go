@@ -36,7 +36,7 @@ const (
 	KindSwapRegister
 	// KindUploadCatalog is a call from the site: CatalogPart, with an UploadResult.
 	KindUploadCatalog
-	// KindDeferral is a message from the site: the id of a request, as CBOR. Its reply waits for the store, for
+	// KindDeferral is a message from the site: the id of a request, as CBOR. Its reply waits for the store, for a congested disk, for
 	// an import or for a change of the definition, or the site has too many waiting replies. The relay then reports the site as shed, and not as late.
 	KindDeferral
 	// KindPing is a call from the site, without request or result, that does not involve the store.

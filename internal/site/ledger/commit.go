@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// CommitTimeout is the duration of a Commit after which the owner calls ExpireCommit.
+// CommitTimeout is the least duration of a Commit after which the owner calls ExpireCommit.
 const CommitTimeout = 1500 * time.Millisecond
 
 // ErrCommitTimeout is Status.DiskErr from ExpireCommit until that Commit returns.
@@ -16,7 +16,10 @@ var ErrCommitTimeout = fmt.Errorf("a write of the ledger has been blocked for ov
 // Commit writes and syncs every queued charge at once, and only then reports
 // their outcomes. After an error the charges stay applied and no new one is
 // admitted until a later Commit succeeds, so a failing disk drains no budget.
-func (l *Ledger) Commit() error {
+func (l *Ledger) Commit() error { return l.CommitBatch(func() {}) }
+
+// CommitBatch is Commit that calls beforeOutcomes after its last disk operation and before its first Charge.Done, unless it has no work.
+func (l *Ledger) CommitBatch(beforeOutcomes func()) error {
 	l.mutex.Lock()
 	records, releaseIDs := l.records, l.recordIDs
 	checkpoint, hasCheckpoint := Checkpoint{}, l.isCheckpointDue
@@ -60,6 +63,7 @@ func (l *Ledger) Commit() error {
 	}
 	l.pendingCount -= len(decided)
 	l.mutex.Unlock()
+	beforeOutcomes()
 	for _, charge := range decided {
 		if err != nil {
 			charge.outcome = Unavailable

@@ -12,21 +12,35 @@ import (
 	"strings"
 )
 
-const readBufferSize = 64 << 10
+const (
+	readBufferSize = 64 << 10
+	// maxTailReadCount ends NewSnapshot even if a Writer changes the file during each read.
+	maxTailReadCount = 16
+)
 
-// NewSnapshot returns a reader of the present content of file, and its size. A Writer may still overwrite
-// the last growthSize bytes. They are read at once, since a slower reader could see zeros and then a later frame.
+// NewSnapshot returns a reader of the present content of file, and its size. A Writer may still overwrite the last
+// growthSize bytes, so a read could see zeros and then a later frame. They are therefore read until two reads agree.
 func NewSnapshot(file *os.File) (snapshot io.Reader, size int64, err error) {
+	var tail []byte
+	for range maxTailReadCount {
+		previousTail, previousSize := tail, size
+		if tail, size, err = readTail(file); err != nil {
+			return nil, 0, err
+		} else if size == previousSize && bytes.Equal(tail, previousTail) {
+			break
+		}
+	}
+	return io.MultiReader(io.NewSectionReader(file, 0, size-int64(len(tail))), bytes.NewReader(tail)), size, nil
+}
+
+func readTail(file *os.File) (tail []byte, fileSize int64, err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, 0, err
 	}
-	tail := make([]byte, min(info.Size(), growthSize))
-	tailOffset := info.Size() - int64(len(tail))
-	if _, err := file.ReadAt(tail, tailOffset); err != nil {
-		return nil, 0, err
-	}
-	return io.MultiReader(io.NewSectionReader(file, 0, tailOffset), bytes.NewReader(tail)), info.Size(), nil
+	tail = make([]byte, min(info.Size(), growthSize))
+	_, err = file.ReadAt(tail, info.Size()-int64(len(tail)))
+	return tail, info.Size(), err
 }
 
 // Read calls visit for each intact frame, oldest first; payload is valid only

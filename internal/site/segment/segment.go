@@ -38,7 +38,12 @@ type Writer struct {
 	syncedOffset int64
 	// zerosEnd is the end of the zeros that follow offset.
 	zerosEnd int64
-	frame    []byte
+	// areBlocksDurable is set from a sync of file until a write that may change its size or blocks.
+	areBlocksDurable bool
+	overwriter       overwriter
+	// tail and syncedTail hold the bytes from the start of a block to offset and to syncedOffset. The next write repeats them.
+	tail, syncedTail []byte
+	content          []byte
 }
 
 // Create starts a new segment in directory. It first syncs the previous one, so
@@ -80,8 +85,8 @@ func (w *Writer) openNext() error {
 	if err := durable.SyncPath(w.directory); err != nil {
 		return errors.Join(err, file.Close(), os.Remove(path))
 	}
-	w.number++
-	w.file, w.offset, w.syncedOffset, w.zerosEnd = file, 0, 0, 0
+	w.overwriter.close()
+	*w = Writer{directory: w.directory, number: w.number + 1, file: file, overwriter: openOverwriter(path)}
 	return nil
 }
 
@@ -97,42 +102,51 @@ func (w *Writer) Preallocate() error {
 	if err != nil {
 		return errors.Join(err, w.file.Truncate(0))
 	}
-	w.zerosEnd = growthSize
+	w.zerosEnd, w.areBlocksDurable = growthSize, true
 	return nil
 }
 
 // Append writes payload as one frame, which is durable once Sync returns nil.
 // After an error the next frame overwrites the failed one, so it must be at least as long.
 func (w *Writer) Append(payload []byte) error {
-	frame := w.frame[:0]
+	start, content := w.offset-int64(len(w.tail)), append(w.content[:0], w.tail...)
 	if w.offset == 0 {
-		frame = append(frame, fileHeader...)
+		content = append(content, fileHeader...)
 	}
-	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(payload)))
-	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
-	frame = append(frame, payload...)
-	end := w.offset + int64(len(frame))
+	content = binary.LittleEndian.AppendUint32(content, uint32(len(payload)))
+	content = binary.LittleEndian.AppendUint32(content, crc32.Checksum(payload, checksumTable))
+	content = append(content, payload...)
+	end := start + int64(len(content))
+	var err error
 	if end > w.zerosEnd {
-		w.zerosEnd = (end/growthSize + 1) * growthSize
-		frame = append(frame, make([]byte, w.zerosEnd-end)...)
+		w.zerosEnd, w.areBlocksDurable = (end/growthSize+1)*growthSize, false
+		w.content = append(content, make([]byte, w.zerosEnd-end)...)
+		_, err = w.file.WriteAt(w.content, start)
+	} else {
+		w.content = content
+		err = w.overwriter.writeBlocks(w.file, content, start)
 	}
-	w.frame = frame
-	if _, err := w.file.WriteAt(frame, w.offset); err != nil {
+	if err != nil {
 		w.zerosEnd = w.offset
 		return err
 	}
-	w.offset = end
+	w.offset, w.tail = end, append(w.tail[:0], content[len(content)/blockSize*blockSize:]...)
 	return nil
 }
 
 // Sync makes the appended frames durable. After an error the caller must append
 // them again: the kernel may have dropped their pages and marked them clean.
 func (w *Writer) Sync() error {
-	if err := syncData(w.file); err != nil {
-		w.offset, w.zerosEnd = w.syncedOffset, w.syncedOffset
+	sync := syncData
+	if w.areBlocksDurable {
+		sync = w.overwriter.syncBlocks
+	}
+	if err := sync(w.file); err != nil {
+		w.offset, w.zerosEnd, w.areBlocksDurable = w.syncedOffset, w.syncedOffset, false
+		w.tail = append(w.tail[:0], w.syncedTail...)
 		return err
 	}
-	w.syncedOffset = w.offset
+	w.syncedOffset, w.syncedTail, w.areBlocksDurable = w.offset, append(w.syncedTail[:0], w.tail...), true
 	return nil
 }
 
@@ -150,6 +164,7 @@ func (w *Writer) Rotate() error {
 
 // Close syncs and closes the current segment.
 func (w *Writer) Close() error {
+	w.overwriter.close()
 	return errors.Join(w.file.Sync(), w.file.Close())
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -143,4 +144,32 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("frames of %d bytes were read from %d bytes, with damage %q", size, len(content), damagedPaths)
 		}
 	})
+}
+
+// Each write repeats the earlier frames of its first block.
+func TestFramesOfAnySizeSurviveLaterWritesAndFailedSyncs(t *testing.T) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	writer := require.Value(Create(directory))
+	defer writer.Close()
+	require.NoError(t, writer.Preallocate())
+	var expected []string
+	for index := range 60 {
+		payload := strings.Repeat(string(rune('A'+index)), 1+random.IntN(3*blockSize/(1+index%7)))
+		if index%10 == 9 {
+			require.NoError(t, writer.Append([]byte(strings.Repeat("!", len(payload)))))
+			file := writer.file
+			writer.file = require.Value(os.Open(directory))
+			require.NoError(t, writer.file.Close())
+			if writer.Sync() == nil {
+				t.Fatal("a closed file accepted a sync")
+			}
+			writer.file = file
+		}
+		require.NoError(t, writer.Append([]byte(payload)))
+		require.NoError(t, writer.Sync())
+		expected = append(expected, payload)
+		if payloads, damagedPaths, err := readFrames(directory); err != nil || len(damagedPaths) > 0 || !slices.Equal(payloads, expected) {
+			t.Fatalf("read %d of %d frames; damage %q, error %v", len(payloads), len(expected), damagedPaths, err)
+		}
+	}
 }

@@ -9,12 +9,15 @@ import (
 )
 
 // syncData makes the content and size of file durable, but not its timestamps.
-func syncData(file *os.File) error {
+func syncData(file *os.File) error { return callOnFile("fdatasync", file, syscall.Fdatasync) }
+
+// callOnFile repeats call while a signal interrupts it.
+func callOnFile(name string, file *os.File, call func(descriptor int) error) error {
 	for {
-		if err := syscall.Fdatasync(int(file.Fd())); err == nil {
+		if err := call(int(file.Fd())); err == nil {
 			return nil
 		} else if !errors.Is(err, syscall.EINTR) {
-			return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
+			return &os.PathError{Op: name, Path: file.Name(), Err: err}
 		}
 	}
 }
