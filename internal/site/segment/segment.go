@@ -109,7 +109,8 @@ func (w *Writer) Preallocate() error {
 // Append writes payload as one frame, which is durable once Sync returns nil.
 // After an error the next frame overwrites the failed one, so it must be at least as long.
 func (w *Writer) Append(payload []byte) error {
-	start, content := w.offset-int64(len(w.tail)), append(w.content[:0], w.tail...)
+	start, content := w.offset-int64(len(w.tail)), w.content[:0]
+	content = append(content, w.tail...)
 	if w.offset == 0 {
 		content = append(content, fileHeader...)
 	}
@@ -117,13 +118,13 @@ func (w *Writer) Append(payload []byte) error {
 	content = binary.LittleEndian.AppendUint32(content, crc32.Checksum(payload, checksumTable))
 	content = append(content, payload...)
 	end := start + int64(len(content))
+	w.content = content
 	var err error
 	if end > w.zerosEnd {
 		w.zerosEnd, w.areBlocksDurable = (end/growthSize+1)*growthSize, false
-		w.content = append(content, make([]byte, w.zerosEnd-end)...)
+		w.content = append(w.content, make([]byte, w.zerosEnd-end)...)
 		_, err = w.file.WriteAt(w.content, start)
 	} else {
-		w.content = content
 		err = w.overwriter.writeBlocks(w.file, content, start)
 	}
 	if err != nil {
