@@ -134,11 +134,15 @@ func TestFindingDoesNotRuleOutAUseWithoutATarget(t *testing.T) {
 
 func TestHRDNegativeProfileIsNotAnsweredFromPositivePatients(t *testing.T) {
 	const matched = `"biomarkers":[{"gene":"HRD","variant":"negative"}]`
+	runClinicalCases(t, answer.MethodVersion4, []clinicalCase{
+		{parpTherapy, 20, "HGSOC maintenance", "BRCA wildtype; HRD negative", "", "", "parp_inhibitor", matched},
+		{parpTherapy, 20, "HGSOC maintenance", "HRD negative; BRCA wildtype", "", "", "parp_inhibitor", matched},
+		{parpTherapy, 20, "HGSOC maintenance", "BRCA1 truncating", "HRD negative", "", "parp_inhibitor", ""},
+	})
 	runCasesWithBothMethods(t, []clinicalCase{
-		{parpTherapy, 20, "HGSOC", "BRCA wildtype; HRD negative", "", "", "parp_inhibitor", matched},
-		{parpTherapy, 20, "HGSOC", "HRD negative; BRCA wildtype", "", "", "parp_inhibitor", matched},
+		{parpTherapy, 20, "HGSOC maintenance", "TP53 R175H", "HRD negative", "", "", "It works less often with HRD:negative"},
 		{parpTherapy, 20, "HGSOC", "TP53 R175H", "HRD negative", "", "platinum", "It works less often with HRD:negative"},
-		{parpTherapy, 20, "HGSOC", "BRCA1 truncating", "HRD negative", "", "parp_inhibitor", ""},
+		{parpTherapy, 20, "HGSOC", "BRCA1 truncating", "HRD negative", "", "platinum", "parp_inhibitor can follow a response as maintenance"},
 	})
 }
 

@@ -84,6 +84,15 @@ func TestEveryRuleCombinesWithEveryOther(t *testing.T) {
 	}
 }
 
+// newMaintenanceProfile asks about maintenance in ovarian cancer, since parp_inhibitor is otherwise barred there.
+func newMaintenanceProfile(cancerType string, findings []profile.Biomarker) profile.Profile {
+	p := profile.Profile{CancerType: cancerType, Biomarkers: findings}
+	if cancerType == "HGSOC" {
+		p.Qualifiers = []string{"maintenance"}
+	}
+	return p
+}
+
 // TestDefaultClassCombinesItsTargetsAndExceptions crosses the rules that only a default class has, in both orders of the findings.
 func TestDefaultClassCombinesItsTargetsAndExceptions(t *testing.T) {
 	definition := DefaultDefinition()
@@ -96,7 +105,7 @@ func TestDefaultClassCombinesItsTargetsAndExceptions(t *testing.T) {
 		findings := profile.SplitBiomarkers(strings.Join(facts[1:], " "))
 		for range 2 {
 			slices.Reverse(findings)
-			p := require.Value(definition.NormalizeReport(profile.Profile{CancerType: facts[0], Biomarkers: findings}, nil))
+			p := require.Value(definition.NormalizeReport(newMaintenanceProfile(facts[0], findings), nil))
 			if standing := getStanding(p, definition, "parp_inhibitor"); isBarred(standing) != expected {
 				t.Errorf("%q as %s: standing is %s, expected barred = %t", facts, p, standing, expected)
 			}
@@ -123,7 +132,7 @@ func TestNegativeResultOfSomeTargetsIsUnmatchedOnlyBesideADriver(t *testing.T) {
 		{"IDC", "BRCA1:wildtype", "BRCA1:wildtype"},
 		{"COAD", "RAS:wildtype TP53:R175H", "KRAS:wildtype TP53:R175H"},
 	} {
-		p := require.Value(DefaultDefinition().NormalizeProfile(profile.Profile{CancerType: test.cancerType, Biomarkers: profile.SplitBiomarkers(test.biomarkers)}, nil))
+		p := require.Value(DefaultDefinition().NormalizeProfile(newMaintenanceProfile(test.cancerType, profile.SplitBiomarkers(test.biomarkers)), nil))
 		if actual := profile.JoinBiomarkers(p.Biomarkers, " "); actual != test.expected {
 			t.Errorf("%+v: matched %s", test, actual)
 		}
@@ -176,9 +185,9 @@ func TestMovingNegativeResultsLosesNoCriterionThatDecides(t *testing.T) {
 		findings := profile.SplitBiomarkers(strings.Join(facts[1:], " "))
 		for range 2 {
 			slices.Reverse(findings)
-			chosen := profile.Profile{CancerType: facts[0]}
+			chosen := newMaintenanceProfile(facts[0], nil)
 			chosen.Biomarkers, chosen.Context = definition.ChooseFindings(facts[0], findings, nil)
-			p := require.Value(definition.NormalizeReport(profile.Profile{CancerType: facts[0], Biomarkers: findings}, nil))
+			p := require.Value(definition.NormalizeReport(newMaintenanceProfile(facts[0], findings), nil))
 			for _, criterion := range chosen.Biomarkers {
 				isDecisive := criterion.IsAlteration() && criterion.Gene != "TP53" && criterion.Gene != "CCNE1" ||
 					strings.HasPrefix(criterion.Gene, "BRCA") && !slices.ContainsFunc(p.Biomarkers, profile.Biomarker.IsAlteration)

@@ -101,7 +101,8 @@ func TestRulesHoldTogether(t *testing.T) {
 		if rules != "" {
 			definition = parseTestDefinition(t, test.therapy)
 		}
-		p := profile.Profile{CancerType: test.cancerType, Biomarkers: splitList(test.biomarkers), Context: splitList(test.context)}
+		p := newMaintenanceProfile(test.cancerType, splitList(test.biomarkers))
+		p.Context = splitList(test.context)
 		if actual := getStanding(p, definition, name); actual != test.expected {
 			t.Errorf("%+v: standing is %s", test, actual)
 		}

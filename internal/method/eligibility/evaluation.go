@@ -300,6 +300,13 @@ func (e *evaluation) isInForce(predictor boundRule) bool {
 	return predictor.appliesTo(e.patient) && e.isRowFor(predictor) && !isMatched && predictor.holdsInTherapy(e.therapy)
 }
 
+// isMaintenance reports whether a negative predictor with IsMaintenance is the only one that bars the component.
+func (e *evaluation) isMaintenance() bool {
+	others := *e
+	others.negativePredictors = slices.DeleteFunc(slices.Clone(e.negativePredictors), func(r boundRule) bool { return r.IsMaintenance })
+	return e.assessComponent().Standing == StandingNegativePredictor && others.assessComponent().Standing == StandingTargeted
+}
+
 func (t Therapy) hasPartner(r boundRule) bool {
 	return len(r.Partners) > 0 && slices.ContainsFunc(t.listDrugs(), func(d drug.Drug) bool { return namesDrug(r.Partners, d) })
 }

@@ -33,9 +33,9 @@ type rule struct {
 	IsFirstChoice       bool       `toml:"is_first_choice"`
 	IsAddOn             bool       `toml:"is_add_on"`
 	IsAlone             bool       `toml:"is_alone"`
+	IsMaintenance       bool       `toml:"is_maintenance"`
 	IsForLaterLines     bool       `toml:"is_for_later_lines"`
 	NeedsHistory        bool       `toml:"needs_history"`
-	NeedsLine           bool       `toml:"needs_line"`
 	NeedsMajority       bool       `toml:"needs_majority"`
 	NeedsOwnRow         bool       `toml:"needs_own_row"`
 	IsPresumed          bool       `toml:"is_presumed"`
@@ -106,7 +106,6 @@ func (r *rule) meetsConditions(p *patient) bool {
 	switch {
 	case slices.Contains(r.ExceptStages, p.Stage):
 	case r.IsPretreated != nil && *r.IsPretreated != p.isPretreated():
-	case r.NeedsLine && p.Line == 0 && !p.isPretreated() && len(p.failedDrugs) == 0:
 	case len(r.Qualifiers) > 0 && !slices.ContainsFunc(r.Qualifiers, isStated):
 	case slices.ContainsFunc(r.ExceptQualifiers, isStatedOrMatched):
 	case len(r.Beside) > 0 && !hasFinding(r.Beside):

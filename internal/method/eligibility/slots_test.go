@@ -124,7 +124,7 @@ func TestRankingWithoutTheStandardRegimenHasAWarning(t *testing.T) {
 		{"BLCA", "FGFR3:S249C", []string{"erdafitinib"}, []string{"platinum", "taxane"}, false},
 		{"BLCA", "FGFR3:S249C", []string{"pembrolizumab"}, nil, false},
 		{"BLCA", "TP53:R175H", []string{"pembrolizumab"}, []string{"platinum", "taxane"}, false},
-		{"PAAD", "BRCA2", nil, []string{"gemcitabine + platinum", "FOLFIRINOX"}, false},
+		{"PAAD", "BRCA2", nil, []string{"gemcitabine + platinum", "FOLFIRINOX"}, true},
 	} {
 		p := profile.Profile{
 			CancerType: test.cancerType, Biomarkers: profile.SplitBiomarkers(test.findings), PriorTherapies: test.priorNames, TherapyLevel: profile.LevelRegimen,
@@ -196,5 +196,20 @@ func TestResistanceWarningNamesTheCombinationsThatOvercomeIt(t *testing.T) {
 		if !strings.Contains(actual, test.expected) {
 			t.Errorf("%+v: the warnings are %q", test, actual)
 		}
+	}
+}
+
+func TestRankingWithoutTheMaintenanceTherapyNamesIt(t *testing.T) {
+	for _, test := range []struct {
+		p        profile.Profile
+		expected string
+	}{
+		{profile.Profile{CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("BRCA1")}, "With BRCA1, parp_inhibitor can follow a response as maintenance, which this answer does not compare."},
+		{profile.Profile{CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("BRCA1"), Qualifiers: []string{"platinum resistant"}}, ""},
+		{profile.Profile{CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("BRCA1"), PriorTherapies: []string{"parp_inhibitor"}}, ""},
+		{profile.Profile{CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("BRCA1:reversion BRCA1:truncating")}, ""},
+		{profile.Profile{CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("TP53")}, ""},
+	} {
+		require.Equal(t, joinWarnings(test.p, eligibility.WarningUnlistedStandard, "taxane"), test.expected)
 	}
 }

@@ -1,6 +1,7 @@
 package eligibility
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,36 +93,58 @@ func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings 
 	return warnings
 }
 
-// listUnrankedStandards returns a warning for each finding with an untried standard of care, if the ranking has no row for it although the rules allow one.
+// listUnrankedStandards returns a warning for each finding with an untried standard of care, if the ranking has no row for it.
 // A finding in the context counts too, because broadening matches a variant by its class.
 func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string) (warnings []profile.Warning) {
 	if len(rankedNames) == 0 {
 		return nil
 	}
 	for _, finding := range p.findings {
-		isSelected := func(therapy Therapy) bool {
-			return slices.ContainsFunc(therapy.evaluateComponents(p), func(e evaluation) bool { return e.isSelectedBy(finding) })
-		}
-		isRanked := func(therapy Therapy) bool { return slices.Contains(rankedNames, therapy.Name) && isSelected(therapy) }
-		if !p.hasUntriedStandard(finding) || slices.ContainsFunc(therapies, isRanked) {
-			continue
-		}
-		index := slices.IndexFunc(therapies, func(therapy Therapy) bool {
-			return isSelected(therapy) && assessRegimen(therapy.evaluateComponents(p)).Standing == StandingTargeted
-		})
-		if index >= 0 {
-			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: fmt.Sprintf(
-				"%s has a standard therapy, such as %s, and the ranking includes none.", finding, therapies[index].Name)})
+		if message := p.describeUnrankedStandard(finding, therapies, rankedNames); message != "" {
+			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: message})
 		}
 	}
 	return warnings
 }
 
+// describeUnrankedStandard returns "" if one of rankedNames is for finding. Otherwise it names a standard therapy for finding
+// that the rules allow, or else one that is not ranked because it is maintenance.
+func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies []Therapy, rankedNames []string) string {
+	canBeStandard := func(use *rule) bool { return p.isUntriedStandard(use) && use.canNameFinding(finding, p.findings) }
+	if !slices.ContainsFunc(loadRules().Uses, canBeStandard) {
+		return ""
+	}
+	var allowedName, maintenanceName string
+	for index := range therapies {
+		name, components := therapies[index].Name, therapies[index].evaluateComponents(p)
+		selected, isSelected := findFirst(components, func(e evaluation) bool { return e.isSelectedBy(finding) })
+		switch {
+		case !isSelected:
+		case slices.Contains(rankedNames, name):
+			return ""
+		case assessRegimen(components).Standing == StandingTargeted:
+			allowedName = cmp.Or(allowedName, name)
+		case selected.isMaintenance():
+			maintenanceName = cmp.Or(maintenanceName, name)
+		}
+	}
+	switch {
+	case allowedName != "" && p.hasUntriedStandard(finding):
+		return fmt.Sprintf("%s has a standard therapy, such as %s, and the ranking includes none.", finding, allowedName)
+	case allowedName == "" && maintenanceName != "":
+		return fmt.Sprintf("With %s, %s can follow a response as maintenance, which this answer does not compare.", finding, maintenanceName)
+	}
+	return ""
+}
+
+// isUntriedStandard reports whether use is a standard of care in the cancer type of p, and has not failed.
+func (p *patient) isUntriedStandard(use *rule) bool {
+	return use.IsPreferred && use.containsType(p) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
+}
+
 // hasUntriedStandard reports whether finding selects a standard of care that has not failed for p.
 func (p *patient) hasUntriedStandard(finding profile.Biomarker) bool {
-	return slices.ContainsFunc(loadRules().Uses, func(use *rule) bool {
-		return use.IsPreferred && use.containsType(p) && use.namesFinding(finding) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
-	})
+	return slices.ContainsFunc(loadRules().Uses, func(use *rule) bool { return p.isUntriedStandard(use) && use.namesFinding(finding) })
 }
 
 // FindLeaderWarnings returns a warning for each of leaderNames, the therapies ranked or

@@ -15,7 +15,7 @@ const (
 	// MaxSetSize counts a therapy and its partners as one.
 	MaxSetSize = 6
 	// minAdditionCourses is the number of courses from which a therapy may turn a tentative suggestion into a set.
-	// With fewer, it would join for its wide interval rather than for its results.
+	// With fewer, it would join for its wide interval rather than for its results, and it needs SetProbability to lead alone over a therapy with that many.
 	minAdditionCourses = 20
 	// Below minMemberCourses, a therapy that is behind a member with minAdditionCourses is left out of a set that reaches SingleProbability without it.
 	// Such a therapy is also not listed before that member, whatever their rates are.

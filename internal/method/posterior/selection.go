@@ -81,7 +81,8 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 		}
 		set.addRegimen(next, s.regimens[next])
 		probability, requiredProbability := s.computeSetProbability(set), SetProbability
-		if set.regimenCount == 1 {
+		isOutnumbered := s.isOutnumbered(set.members)
+		if set.regimenCount == 1 && !isOutnumbered {
 			requiredProbability = SingleProbability
 		}
 		if probability >= requiredProbability {
@@ -92,11 +93,21 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 			}
 			return Selection{Therapies: s.orderMembers(set, constraints.Followers), Probability: probability}
 		}
-		if probability >= TentativeProbability && len(set.therapies) == 1 {
+		if probability >= TentativeProbability && len(set.therapies) == 1 && !isOutnumbered {
 			selection = Selection{Therapies: set.therapies, Probability: probability, IsTentative: true}
 		}
 	}
 	return selection
+}
+
+// isOutnumbered reports whether each of members has under minAdditionCourses courses, and a candidate outside has that many.
+// An unusual therapy is seldom better than a common one, which the prior does not know, so such a set needs SetProbability.
+func (s *selector) isOutnumbered(members document.TherapySet) bool {
+	var supported document.TherapySet
+	for therapy := range s.candidates.All() {
+		supported.AddIf(therapy, s.Estimates[therapy].CourseCount >= minAdditionCourses)
+	}
+	return supported != 0 && supported&members == 0
 }
 
 // orderMembers returns the therapies of set, most probable first. If the first has under minMemberCourses courses, its probability

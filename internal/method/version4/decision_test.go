@@ -327,7 +327,7 @@ func TestOffsetFollowsTheEvidenceAndMovesOnlyFigures(t *testing.T) {
 }
 
 func TestOffsetOfASmallLeaderMovesNoLargerRow(t *testing.T) {
-	sites := slices.Concat(newIncluded(2, "a 5/6"), newIncluded(20, "b 15/40"))
+	sites := slices.Concat(newIncluded(2, "a 6/6"), newIncluded(20, "b 15/40"))
 	rivalRates := map[float64]bool{}
 	for releaseID := range uint64(500) {
 		binary.BigEndian.PutUint64(sites[0].Packet.ReleaseID[:], releaseID)
@@ -365,4 +365,23 @@ func TestHeadlineRepeatsTheConditionsOfItsMembers(t *testing.T) {
 			t.Errorf("%+v: headline = %q, expected to repeat it: %t", warning, headline, isExpected)
 		}
 	}
+}
+
+func TestSmallRowNeedsTheProbabilityOfASetToLeadOverALargeOne(t *testing.T) {
+	runDecisionTests(t, "response", []decisionTest{
+		{"over a small row", nil, newIncluded(3, "a 2/3, b 1/1, c 0/1, d 0/1"), "a", "a is a tentative suggestion"},
+		{"over a large row", nil, slices.Concat(newIncluded(2, "a 5/6"), newIncluded(20, "b 15/40")), "no_clear_benefit", "does not show any eligible therapy"},
+		{"far ahead of it", nil, slices.Concat(newIncluded(2, "a 6/6"), newIncluded(20, "b 15/40")), "a", "at least 95%"},
+	})
+}
+
+func TestLoneSmallRowDisplacesNoTargetedTherapy(t *testing.T) {
+	newSites := func() []evidence.SiteResult {
+		return slices.Concat(newIncluded(3, "a 3/3, b 0/1"), newIncluded(1, "c 0/3"))
+	}
+	runDecisionTests(t, "response", []decisionTest{
+		{"no target", nil, newSites(), "a", ""},
+		{"it is targeted too", assessmentsByName{"a": targeted, "d": targeted}, newSites(), "a", ""},
+		{"another is targeted", assessmentsByName{"d": targeted}, newSites(), "no_clear_benefit a:therapy_needs_more_patients", "few patients received it"},
+	})
 }

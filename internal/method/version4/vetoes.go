@@ -70,10 +70,11 @@ func (r *rules) isTargetMostlyAltered(therapy int) bool {
 }
 
 // isLoneSmallRow reports whether therapy is the only ranked one, and has few courses. It is exempt
-// if the whole cohort is small: it has the only row, and many of the patients.
+// if the whole cohort is small: it has the only row, and many of the patients. Such a row cannot displace a targeted therapy.
 func (r *rules) isLoneSmallRow(therapy int) bool {
 	courseCount := r.fit.Estimates[therapy].CourseCount
-	isExempt := r.fit.Shown == 1<<therapy && r.exceedsPatientShare(courseCount, minLoneShare)
+	displacesTarget := r.targeted != 0 && !r.targeted.Contains(therapy)
+	isExempt := r.fit.Shown == 1<<therapy && r.exceedsPatientShare(courseCount, minLoneShare) && !displacesTarget
 	return r.getRanked() == 1<<therapy && courseCount < minLoneCourseCount && !isExempt
 }
 

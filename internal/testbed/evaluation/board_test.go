@@ -39,12 +39,18 @@ var ovarianMaintenance = &regimenRegime{cancerType: "HGSOC", arms: []treatmentAr
 	{"", "niraparib", 1, 0.8}, {"", "carboplatin", 2, 0.55}, {"", "paclitaxel", 1, 0.3},
 }}
 
-func TestMaintenanceClassDoesNotLeadInAStatedLine(t *testing.T) {
-	if actual := drawLeadingSet(ovarianMaintenance, profile.Profile{CancerType: "HGSOC", Line: 1}); !slices.Equal(actual, []string{"platinum"}) {
-		t.Errorf("the leading set is %q, expected platinum", actual)
+func TestMaintenanceClassDoesNotLead(t *testing.T) {
+	for _, line := range []int{0, 1} {
+		if actual := drawLeadingSet(ovarianMaintenance, profile.Profile{CancerType: "HGSOC", Line: line}); !slices.Equal(actual, []string{"platinum"}) {
+			t.Errorf("line %d: the leading set is %q, expected platinum", line, actual)
+		}
 	}
 }
 
-func TestKnownIssueMaintenanceClassLeadsWithoutALine(t *testing.T) {
-	require.KnownIssue(t, slices.Contains(drawLeadingSet(ovarianMaintenance, profile.Profile{CancerType: "HGSOC"}), "parp_inhibitor"), false, true)
+// Interferon was given after a complete resection, so its patients had no tumor that could progress.
+func TestAdjuvantRegimenDoesNotLead(t *testing.T) {
+	regime := &regimenRegime{cancerType: "SKCM", arms: []treatmentArm{{"", "interferon alfa", 1, 0.85}, {"", "nivolumab", 1, 0.45}, {"", "dacarbazine", 1, 0.1}}}
+	if actual := drawLeadingSet(regime, profile.Profile{CancerType: "SKCM", TherapyLevel: profile.LevelRegimen}); !slices.Equal(actual, []string{"nivolumab"}) {
+		t.Errorf("the leading set is %q, expected nivolumab", actual)
+	}
 }

@@ -159,7 +159,8 @@ class Decision:
         if len(ranked) == 1:
             courses = self.evidence.fit.courses[ranked[0].index]
             is_usual_therapy = len(self.evidence.fit.shown) == 1 and compute_share(courses, self.patients) > 0.35
-            if courses < 20 and not is_usual_therapy:
+            displaces_target = bool(self.targeted) and ranked[0].index not in self.targeted
+            if courses < 20 and (displaces_target or not is_usual_therapy):
                 yield Veto("lone row", ranked[0])
 
     def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:

@@ -92,6 +92,10 @@ class Selector:
         fit = self.fit
         return fit.courses[t] < 10 and any(fit.courses[a] >= 20 and fit.rate[a] > fit.rate[t] for a in reduced)
 
+    def is_outnumbered(self, members: list[int]) -> bool:
+        supported = {t for t in self.candidates if self.fit.courses[t] >= 20}
+        return bool(supported) and supported.isdisjoint(members)
+
     def order_members(self, members: list[int], followers: set[int]) -> tuple[int, ...]:
         excluded = followers | self.regimens[members[0]]
         alternatives = [t for t in members if self.fit.courses[t] >= 20 and t not in excluded]
@@ -120,11 +124,12 @@ class Selector:
                 reduced_step_count += 1
             self.append_regimen(members, added)
             probability = self.compute_list_probability(members, step + 1, draws)
-            if probability >= (0.95 if step else 0.9):
+            is_outnumbered = self.is_outnumbered(members)
+            if probability >= (0.95 if step or is_outnumbered else 0.9):
                 reduced_probability = self.compute_list_probability(reduced, reduced_step_count, draws)
                 if len(reduced) < len(members) and reduced_probability >= 0.9:
                     return Selection(self.order_members(reduced, followers), reduced_probability)
                 return Selection(self.order_members(members, followers), probability)
-            if len(members) == 1 and probability >= 0.8:
+            if len(members) == 1 and probability >= 0.8 and not is_outnumbered:
                 fallback = Selection(tuple(members), probability, is_tentative=True)
         return fallback

@@ -1,0 +1,37 @@
+# Small rows that lead over large ones
+
+## Problem
+
+A row of 5 courses could be suggested over rows of hundreds. No regime of the evaluation had the long tail of a regimen list, so nobody knew whether that was overconfident.
+
+## Measurement
+
+Each regime has 20 sites, 3 common therapies and 9 rare ones of about 7 courses, with 150, 600 or 2,000 cases and 3,000 trials.
+A set is right if it has a therapy within 2 points of the best one with 5 courses, which is what the answer promises.
+The table has the 600 cases. Its first two columns are about the suggestions whose largest member shows 5 patients, beside a ranked row of at least 20.
+
+| true rates | % of queries, before → after | stated / right, before → after | wrong sets of any size, % | escalations, % |
+|---|---|---|---|---|
+| rare and common ones are drawn alike | 2.8 → 1.3 | 87 / 89 → 95 / 97 | 2.3 → 1.8 | 16.9 → 17.1 |
+| the same, with confounders, one of them unrecorded | 1.1 → 0.3 | 86 / 85 → 95 / 100 | 2.9 → 2.4 | 24.8 → 24.8 |
+| nearly equal | 0.4 → 0.0 | 81 / 31 → none | 1.1 → 0.7 | 84.8 → 85.3 |
+| one common therapy is 5 points above all others | 0.3 → 0.0 | 81 / 0 → none | 1.3 → 0.9 | 93.0 → 93.3 |
+
+The posterior is calibrated where its prior holds: a rare therapy is as likely to be good as a common one. In practice a therapy is common because it is good,
+and there the tentative suggestions of small rows were mostly wrong. With one outstanding therapy among 500 cases, the change raises escalations from 3.6% to 4.8%.
+
+## Options
+
+| option | result |
+|---|---|
+| A therapy of under 20 courses needs 95% to lead without a candidate that has 20, and is never tentative there | Chosen. Below 95% the set grows, usually by the common therapy. Three tiny sites have no row of 20, and are unchanged |
+| A prior mean that falls with the number of courses | Not built. It would bias the shown rates, and hide a rare targeted drug |
+| No row under 10 courses | Not built. Three tiny sites could then find nothing |
+
+In the last regime, 0.3% of the queries still suggest only rows of 10 or 15 patients, all wrongly. No method with this prior avoids that.
+
+**A wrong first reading.** The first run showed 20% of wrong sets. It counted therapies with under 5 courses as the best, about which the answer says nothing.
+
+## A lone row
+
+On TCGA's courses, platinum was suggested for BRAF-mutant melanoma on 5 patients, because it had the only row. That exemption now ends where another therapy targets a matched finding.
