@@ -165,10 +165,20 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	if b.Broader != nil {
 		b.startEndpoints(ctx, b.Broader.Answer.QueryID, b.Broader.profile)(b.Broader)
 	}
+	if b.Broader != nil && isUnconfirmedBy(b.Exact.Answer, b.Broader.Answer) {
+		b.Notes = append(b.Notes, "The exact profile's suggestion rests on few patients, and the broader answer does not confirm it. Rely on the broader answer.")
+	}
 	waitForEndpoints(b.Exact)
 	b.CanRetry = b.CanRetry || b.GetClosest().View.CanRetry
 	b.Summary = b.buildSummary(exact.answer.QueryID)
 	return &b.Consultation, nil
+}
+
+// isUnconfirmedBy reports whether exact suggests therapies, and broader either none or, at the same level, only others.
+func isUnconfirmedBy(exact, broader *client.Answer) bool {
+	isShared := func(therapy string) bool { return slices.Contains(broader.LeadingSet, therapy) }
+	isComparable := len(broader.LeadingSet) == 0 || exact.Profile.TherapyLevel == broader.Profile.TherapyLevel
+	return len(exact.LeadingSet) > 0 && isComparable && !slices.ContainsFunc(exact.LeadingSet, isShared)
 }
 
 // selectFullProfile returns submitted, unless answer was saved for another profile under another definition.

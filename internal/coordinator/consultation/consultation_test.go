@@ -193,3 +193,20 @@ func TestBroaderAnswerDoesNotAdviseTheExactQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestBroaderAnswerConfirmsASuggestionOnlyByACommonTherapy(t *testing.T) {
+	newAnswer := func(level string, leadingSet ...string) *client.Answer {
+		return &client.Answer{Profile: client.Profile{TherapyLevel: level}, LeadingSet: leadingSet}
+	}
+	for index, test := range []struct {
+		exact, broader *client.Answer
+		expected       bool
+	}{
+		{newAnswer("", "a"), newAnswer("regimen"), true}, {newAnswer("", "a"), newAnswer("", "b"), true},
+		{newAnswer("", "a"), newAnswer("", "b", "a"), false}, {newAnswer("", "a"), newAnswer("regimen", "b"), false}, {newAnswer(""), newAnswer("", "b"), false},
+	} {
+		if actual := isUnconfirmedBy(test.exact, test.broader); actual != test.expected {
+			t.Errorf("case %d: isUnconfirmedBy = %t, expected %t", index, actual, test.expected)
+		}
+	}
+}

@@ -94,6 +94,8 @@ func (p *Parser) parseFindingsCell(cell string, tumor *profile.Profile, result *
 		if ecog := FindECOG(statement.Text); ecog != "" {
 			result.addError("findings", MergeECOG(tumor, ecog))
 			continue
+		} else if notation.FindConditionTerm(statement.Text) != "" { // ListFindingQualifiers has its term
+			continue
 		}
 		if statement.IsBareResult && namesGene {
 			statement.Error, statement.NonAlterations = NewUnattachedResultError(statement.Text), nil

@@ -14,7 +14,7 @@ func TestStoredRecordsAreFrozen(t *testing.T) {
 	for methodVersion, expected := range map[int]string{
 		2: "f5793f4a663569d238844aa70b98ab055573f917ef63219c441d7fe706ae5947",
 		3: "f72787d4ac6c7ee4256d872d0d11e1c3edb8e418bdd2e32179fb360bbba94c50",
-		4: "6e8f48e599a2a601aa7c08ab59b734840ae773d8e9f66ab6f742d2c9c31e2e0c",
+		4: "5a00eb2dd30e797b9a0632758019c9b86bcf71e721428ab7953aac0cd2ca1236",
 	} {
 		hash := sha256.New()
 		for index := range 2000 {

@@ -31,7 +31,7 @@ func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) v
 		IsSingleStratum: inputs.IsSingleStratum, PatientBlock: inputs.PatientBlock,
 		Assessments: convertItems(assessments, func(a eligibility.Assessment) version4.Assessment {
 			return version4.Assessment{
-				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, UnconfirmedFinding: a.UnconfirmedFinding,
+				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, Objection: a.FormatObjection(),
 				IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
 				ContinuedPartners: document.TherapySet(a.ContinuedPartners).ListNames(names),
 			}

@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"f5a6cf2b9190df943bc9d8c22e8e3a2a9177d67c2c454325ed9cf2b8b8bd2697": func(index int) []byte {
+		"8895bf93567ca4bb532a92bf656943feceaabf015ca0e561e07f6ad330b917b3": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

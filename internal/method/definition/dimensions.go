@@ -91,12 +91,10 @@ func (d *Definition) relaxDimension(dimension profile.Dimension) func(*profile.P
 			return nil
 		}
 		p.SetValue(dimension, "")
-		switch dimension {
-		case profile.DimensionAfter:
+		if dimension == profile.DimensionAfter {
 			d.replaceAfter(p, value)
-		case profile.DimensionECOG:
+		} else {
 			p.Qualifiers = append(slices.Clone(p.Qualifiers), dimension.FormatQualifier(value))
-		default:
 		}
 		return []string{profile.Dimensions[dimension].Unrestricted}
 	}

@@ -214,6 +214,8 @@ func collectQueryFindings(field string, texts []notation.ParsedFindings) (findin
 			err := parsed.Errors[0]
 			if notation.IsECOGField(err.Text) {
 				err = profile.NewFieldError("gene", nil, "%s is no finding; give it as ecog", profile.QuoteTerm(err.Text))
+			} else if term := notation.FindConditionTerm(err.Text); term != "" {
+				err = profile.NewFieldError("gene", nil, "%s is no finding; give %q as a qualifier", profile.QuoteTerm(err.Text), term)
 			}
 			err.Field = fmt.Sprintf("%s[%d].%s", field, index, err.Field)
 			return nil, err

@@ -64,12 +64,12 @@ func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 	return steps
 }
 
-// isWholeReport reports whether p has several findings. A single one is what the clinician asks about, and stays matched.
+// isWholeReport reports whether p has several findings. A single one is what the clinician asks about, and stays matched unless it is a passenger.
 func isWholeReport(p profile.Profile) bool { return len(eligibility.ListDecisiveFindings(p)) > 1 }
 
 // relaxPassengers moves to the context each alteration that is no driver and that no clinical rule names.
 func (d *Definition) relaxPassengers(p *profile.Profile) []string {
-	if !isWholeReport(*p) {
+	if !isWholeReport(*p) && p.CancerType == "" {
 		return nil
 	}
 	return d.unmatchFindings(p, func(b profile.Biomarker, relevance eligibility.Relevance) bool {

@@ -22,7 +22,7 @@ func TestRelaxationsNeverReachAGeneOrAnOrgan(t *testing.T) {
 		{profile.Profile{CancerType: "BREAST", Biomarkers: []profile.Biomarker{{Gene: "ERBB2", Variant: "S310F"}, {Gene: "KRAS", Variant: "wildtype"}}}, "BREAST|ERBB2:S310F|| BREAST|||"},
 		{profile.Profile{CancerType: "PAAD", Biomarkers: splitList("KRAS:G12V TP53:R283P"), Line: 2}, "PAAD|KRAS:G12V||2 PAAD|||2 PAAD|||"},
 		{profile.Profile{CancerType: "PRAD", Biomarkers: splitList("ATM:R35* SPOP:F133L")}, "PRAD|ATM:R35*|| PRAD|ATM:truncating||"},
-		{profile.Profile{CancerType: "AML", Biomarkers: []profile.Biomarker{{Gene: "TP53", Variant: "R273H"}}}, ""},
+		{profile.Profile{CancerType: "AML", Biomarkers: []profile.Biomarker{{Gene: "TP53", Variant: "R273H"}}}, "AML|||"},
 	} {
 		test.input.PriorTherapies = []string{"platinum"}
 		canonical, err := definition.NormalizeProfile(test.input, nil)

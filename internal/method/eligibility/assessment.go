@@ -58,6 +58,16 @@ type Assessment struct {
 	IsTargetPresumed bool
 	// UnconfirmedFinding is empty, or a result that the therapy needs and the profile does not state. The query escalates if the therapy leads.
 	UnconfirmedFinding string
+	// Objection is empty, or a clause that says why the therapy's results do not describe the patient. The query escalates if the therapy leads.
+	Objection string
+}
+
+// FormatObjection returns "", or the clause that follows "NAME leads, but" in an escalation.
+func (a *Assessment) FormatObjection() string {
+	if a.UnconfirmedFinding != "" {
+		return "needs " + a.UnconfirmedFinding + ", and the profile does not state that result"
+	}
+	return a.Objection
 }
 
 func (a *Assessment) appendNote(sentence string) {
@@ -75,6 +85,7 @@ func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 		assessments[index] = assessRegimen(evaluations[index])
 	}
 	shareRequirements(assessments, evaluations)
+	setObjections(assessments, therapies, subject)
 	if !p.IsRegimenLevel() { // a regimen has no partner outside its own row
 		setContinuedPartners(assessments, evaluations, therapies)
 	}

@@ -62,6 +62,9 @@ func formatAssessment(assessment eligibility.Assessment) string {
 	if assessment.UnconfirmedFinding != "" {
 		text += ",unconfirmed"
 	}
+	if assessment.Objection != "" {
+		text += ",objection"
+	}
 	if assessment.IsAddOn {
 		text += ",add_on"
 	}

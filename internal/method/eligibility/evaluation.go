@@ -281,7 +281,7 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 		predicted |= predictor.covered
 		switch {
 		case note != "":
-		case isForDiagnosis:
+		case predictor.Tumors != "":
 			note = "It is not for " + predictor.Tumors + "."
 		case predictor.UnlessMatched:
 			note = fmt.Sprintf("It works less often with %s, and its results include patients without that finding. %s", finding, FormatMatchAdvice(finding.String()))
@@ -344,7 +344,9 @@ func (e *evaluation) setUnstatedFinding(assessment *Assessment) {
 	if !isPossible || e.isSelected() || len(e.targetGenes) == 0 {
 		return
 	}
-	if !e.patient.statesAnyGene(e.targetGenes) {
+	// The alteration that nearly every such tumor has does not select the component, so asking for it would change nothing.
+	isUsuallyUntargeted := e.patient.implied != nil && !e.isImplied && overlapsAnyGene(e.patient.implied.Findings[0].Biomarker, e.targetGenes)
+	if !e.patient.statesAnyGene(e.targetGenes) && !isUsuallyUntargeted {
 		assessment.UnstatedFinding = strings.Join(e.therapy.TargetGenes, " or ")
 	}
 	if implied := e.patient.implied; e.isImplied && e.isTargetRuleApplied() {

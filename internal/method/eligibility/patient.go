@@ -58,8 +58,18 @@ func ListDecisiveFindings(p profile.Profile) []profile.Biomarker {
 	})
 }
 
+// getOwnValue returns the matched value of dimension, or else the one that broadening has left in a qualifier, or "".
+func (p *patient) getOwnValue(dimension profile.Dimension) string {
+	if value := p.GetValue(dimension); value != "" || len(p.Qualifiers) == 0 {
+		return value
+	}
+	value, _ := findFirst(profile.Dimensions[dimension].Values, func(value string) bool { return slices.Contains(p.Qualifiers, dimension.FormatQualifier(value)) })
+	return value
+}
+
 func (p *patient) isPretreated() bool {
-	return p.Line > 1 || p.After != "" || len(p.PriorTherapies) > 0
+	line := p.getOwnValue(profile.DimensionLine)
+	return line != "" && line != "1" || p.After != "" || len(p.PriorTherapies) > 0
 }
 
 // statesAnyGene reports whether p has a finding, normal or not, in one of genes.

@@ -31,6 +31,7 @@ type rule struct {
 	IncludesWiderTypes  bool       `toml:"includes_wider_types"`
 	IsPreferred         bool       `toml:"is_preferred"`
 	IsFirstChoice       bool       `toml:"is_first_choice"`
+	IsAboutToxicity     bool       `toml:"is_about_toxicity"`
 	IsAddOn             bool       `toml:"is_add_on"`
 	IsAlone             bool       `toml:"is_alone"`
 	IsMaintenance       bool       `toml:"is_maintenance"`
@@ -42,7 +43,9 @@ type rule struct {
 	UnlessMatched       bool       `toml:"unless_matched"`
 
 	// Tumors describes, in a note, the tumors that the rule is about.
-	Tumors  string   `toml:"tumors"`
+	Tumors string `toml:"tumors"`
+	// Cause is the clause of an objection.
+	Cause   string   `toml:"cause"`
 	Sources []string `toml:"sources"`
 
 	// isFromNetwork is set for a rule of a therapies file, in which a gene alone also means further copies and a stain.
@@ -104,7 +107,7 @@ func (r *rule) meetsConditions(p *patient) bool {
 		return slices.ContainsFunc(p.findings, func(b profile.Biomarker) bool { return r.isInSet(b, set) })
 	}
 	switch {
-	case slices.Contains(r.ExceptStages, p.Stage):
+	case slices.Contains(r.ExceptStages, p.getOwnValue(profile.DimensionStage)):
 	case r.IsPretreated != nil && *r.IsPretreated != p.isPretreated():
 	case len(r.Qualifiers) > 0 && !slices.ContainsFunc(r.Qualifiers, isStated):
 	case slices.ContainsFunc(r.ExceptQualifiers, isStatedOrMatched):

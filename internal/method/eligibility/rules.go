@@ -32,6 +32,7 @@ type ruleFile struct {
 	ImpliedFindings    []*rule `toml:"implied_finding"`
 	NegativePredictors []*rule `toml:"negative_predictor"`
 	RequiredResults    []*rule `toml:"required_result"`
+	Objections         []*rule `toml:"objection"`
 	Subtypes           []*rule `toml:"subtype"`
 	Equivalents        []*rule `toml:"equivalent"`
 	Resistances        []*rule `toml:"resistance"`
@@ -67,7 +68,7 @@ func DependsOnQualifier(lineage []string, qualifier string) bool {
 }
 
 func (f *ruleFile) listRules() []*rule {
-	return slices.Concat(f.Uses, f.ImpliedFindings, f.NegativePredictors, f.RequiredResults, f.Subtypes, f.Equivalents,
+	return slices.Concat(f.Uses, f.ImpliedFindings, f.NegativePredictors, f.RequiredResults, f.Objections, f.Subtypes, f.Equivalents,
 		f.Resistances, f.Orders, f.Retreatments, f.Backbones, f.Combinations)
 }
 

@@ -213,3 +213,18 @@ func TestRankingWithoutTheMaintenanceTherapyNamesIt(t *testing.T) {
 		require.Equal(t, joinWarnings(test.p, eligibility.WarningUnlistedStandard, "taxane"), test.expected)
 	}
 }
+
+func TestChemotherapyAloneHasAnObjectionIfPDL1IsNotMatched(t *testing.T) {
+	finding := profile.SplitBiomarkers("CD274:positive")
+	matched, unmatched := profile.Profile{CancerType: "STAD", Biomarkers: finding}, profile.Profile{CancerType: "STAD", Context: finding}
+	require.Equal(t, formatAssessment(assessRow(unmatched, "FOLFOX or CAPOX")), "eligible,objection")
+	require.Equal(t, formatAssessment(assessRow(unmatched, "FOLFOX or CAPOX + PD-(L)1 inhibitor")), "eligible")
+	require.Equal(t, formatAssessment(assessRow(matched, "FOLFOX or CAPOX")), "eligible")
+}
+
+// Nine in ten pancreatic cancers have a KRAS alteration, and about one in fifty has the variant that sotorasib needs.
+func TestUsualAlterationThatSelectsNoTherapyIsNotAskedFor(t *testing.T) {
+	require.Equal(t, assessRow(profile.Profile{CancerType: "PAAD"}, "sotorasib or adagrasib").UnstatedFinding, "")
+	require.Equal(t, assessRow(profile.Profile{CancerType: "LUAD"}, "sotorasib").UnstatedFinding, "KRAS")
+	require.Equal(t, eligibility.AssessTherapies(profile.Profile{CancerType: "PAAD"}, []eligibility.Therapy{{Name: "kras_inhibitor", TargetGenes: []string{"KRAS"}}})[0].UnstatedFinding, "")
+}

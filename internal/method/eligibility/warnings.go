@@ -65,6 +65,11 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 	}
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
 	warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames)...)
+	untargeted = slices.DeleteFunc(untargeted, func(b profile.Biomarker) bool {
+		return isAboutToxicity(b) || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
+			return other.Gene == b.Gene && !slices.Contains(unselecting, other)
+		})
+	})
 	for _, b := range slices.CompactFunc(untargeted, func(a, b profile.Biomarker) bool { return a.Gene == b.Gene }) {
 		warnings = append(warnings, profile.Warning{Code: WarningNoTargetedTherapy, Gene: b.Gene, Message: fmt.Sprintf(
 			"None of the compared therapies targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)})
@@ -80,6 +85,10 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		}
 	}
 	return warnings
+}
+
+func isAboutToxicity(b profile.Biomarker) bool {
+	return slices.ContainsFunc(loadRules().NegativePredictors, func(r *rule) bool { return r.IsAboutToxicity && r.namesFinding(b) })
 }
 
 // listUnlistedStandards returns a warning for each of findings, which select no therapy of the network, that has an untried standard of care.

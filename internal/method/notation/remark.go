@@ -145,7 +145,7 @@ func (p *textParser) cutBeforeGene(text string) string {
 
 // isNeutralRemark reports whether text is a known field, a stage or the name of a cancer.
 func (p *textParser) isNeutralRemark(text string) bool {
-	if neutralFieldPattern.MatchString(text) || IsECOGField(text) {
+	if neutralFieldPattern.MatchString(text) || isPatientField(text) {
 		return true
 	}
 	name, _ := cutStage(strings.TrimSuffix(text, "."))

@@ -45,7 +45,7 @@ var statementStartPattern = lazyregexp.New(`(?i)^, (?:while |whereas |(?:and )?k
 // as in t(9;22), does not end a statement, and neither does a line break in a list or the "| " in a table's row.
 func cutStatement(text string) (current *statement, rest string) {
 	current = &statement{}
-	end, isECOG := 0, IsECOGField(text)
+	end, isAboutPatient := 0, isPatientField(text)
 	for ; end < len(text); end++ {
 		letter := text[end]
 		if letter == '(' {
@@ -56,7 +56,7 @@ func cutStatement(text string) (current *statement, rest string) {
 		}
 		if letter == ';' && !conjunctionPattern.MatchString(text[end+1:min(end+profile.MaxTermLength, len(text))]) ||
 			letter == ',' && end > 0 && statementStartPattern.MatchString(text[end:min(end+profile.MaxTermLength, len(text))]) ||
-			letter == ',' && end > 0 && (isECOG || IsECOGField(text[end+1:])) ||
+			letter == ',' && end > 0 && (isAboutPatient || isPatientField(text[end+1:])) ||
 			letter == '|' && !strings.HasPrefix(text[end:], "| ") || letter == '\n' && !isWrappedLine(text[max(end-profile.MaxTermLength, 0):end], text[end+1:]) ||
 			letter == '.' && end > 2 && isBeforeSentence(text[end+1:]) && !isPrefixLetter(text[end-2:end]) {
 			current.terminator, rest = letter, text[end+1:]

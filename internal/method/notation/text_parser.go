@@ -583,7 +583,7 @@ func isOtherKindDenied(words []token, subject *statement) bool {
 // It reports whether the two are one statement with the same findings.
 func (p *textParser) checkDescription(current *statement, isRead bool) bool {
 	subject := p.subject
-	if subject == nil || IsECOGField(current.text) {
+	if subject == nil || isPatientField(current.text) {
 		return false
 	}
 	isAdjacent, joiner := subject == p.statements[len(p.statements)-1], ", "

@@ -70,10 +70,13 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	for _, modifier := range loadNameModifiers() {
 		tables.terms[modifier.term] = true
 	}
+	for _, c := range conditions {
+		tables.terms[c.term] = true
+	}
 	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm} {
 		tables.terms[term] = true
 	}
-	for _, dimension := range [...]profile.Dimension{profile.DimensionLine, profile.DimensionECOG} {
+	for _, dimension := range [...]profile.Dimension{profile.DimensionStage, profile.DimensionLine, profile.DimensionECOG} {
 		for _, value := range profile.Dimensions[dimension].Values {
 			tables.terms[dimension.FormatQualifier(value)] = true
 		}
@@ -218,7 +221,10 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 	for rest := foldCharacters(text); rest != ""; {
 		var current *statement
 		current, rest = cutStatement(rest)
-		if IsECOGField(current.text) {
+		if term := FindConditionTerm(current.text); term != "" {
+			terms = append(terms, term)
+		}
+		if isPatientField(current.text) {
 			continue
 		}
 		scanner := tokenizer{vocabulary: v, onPhrase: addPhrase}

@@ -51,7 +51,7 @@ func (r *rules) chooseTherapies() choice {
 		return choice{veto: found}
 	}
 	selection := r.fit.ChooseLeadingSet(r.getConstraints())
-	if cause := cmp.Or(r.findUnconfirmedVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies)); cause != "" {
+	if cause := cmp.Or(r.findObjectionVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies)); cause != "" {
 		return choice{veto: &veto{cause: cause}}
 	}
 	return choice{Selection: selection}

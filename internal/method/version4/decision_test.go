@@ -262,7 +262,7 @@ func TestSurvivalAloneSuggestsNothing(t *testing.T) {
 }
 
 func TestUnconfirmedResultEscalatesOnlyIfItsTherapyLeads(t *testing.T) {
-	unconfirmed := Assessment{Standing: "eligible", UnconfirmedFinding: "MARKER:positive"}
+	unconfirmed := Assessment{Standing: "eligible", Objection: "needs MARKER:positive"}
 	runDecisionTests(t, "response", []decisionTest{
 		{"it leads", assessmentsByName{"a": unconfirmed}, newIncluded(6, "a 16/20, b 6/20"), "no_clear_benefit", "a leads, but needs MARKER:positive"},
 		{"another therapy leads", assessmentsByName{"b": unconfirmed}, newIncluded(6, "a 16/20, b 6/20"), "a", ""},

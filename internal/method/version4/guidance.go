@@ -31,8 +31,8 @@ type Assessment struct {
 	RequiredFor string `json:"required_for"`
 	// UnstatedFinding is "" or the therapy's targets, about which the profile says nothing.
 	UnstatedFinding string `json:"unstated_finding"`
-	// UnconfirmedFinding is "" or a result that the therapy needs and the profile does not state. The therapy is compared, and never suggested.
-	UnconfirmedFinding string `json:"unconfirmed_finding"`
+	// Objection is "", or a clause that says why the therapy is compared and never suggested.
+	Objection string `json:"objection"`
 	// IsMajoritySufficient makes an off-target therapy eligible if most matching patients received it.
 	IsMajoritySufficient bool `json:"majority_sufficient"`
 	// IsAddOn marks a therapy that is given only on top of another.
@@ -77,7 +77,7 @@ func (g *Guidance) appendJSON(buffer []byte) []byte {
 func (a *Assessment) appendJSON(buffer []byte) []byte {
 	buffer = document.AppendOptionalMember(append(buffer, '{'), "required_for", a.RequiredFor)
 	buffer = document.AppendOptionalMember(buffer, "unstated_finding", a.UnstatedFinding)
-	buffer = document.AppendOptionalMember(buffer, "unconfirmed_finding", a.UnconfirmedFinding)
+	buffer = document.AppendOptionalMember(buffer, "objection", a.Objection)
 	buffer = appendIfTrue(buffer, "majority_sufficient", a.IsMajoritySufficient)
 	buffer = appendIfTrue(buffer, "add_on", a.IsAddOn)
 	buffer = appendIfTrue(buffer, "backbone", a.IsBackbone)
@@ -96,7 +96,7 @@ func appendIfTrue(buffer []byte, key string, isTrue bool) []byte {
 
 func (g *Guidance) appendStored(buffer []byte, q *document.Query) []byte {
 	for _, a := range g.Assessments {
-		buffer = document.AppendTexts(q.AppendWords(buffer, a.Standing), a.Note, a.RequiredFor, a.UnstatedFinding, a.UnconfirmedFinding)
+		buffer = document.AppendTexts(q.AppendWords(buffer, a.Standing), a.Note, a.RequiredFor, a.UnstatedFinding, a.Objection)
 		buffer = document.AppendFlag(document.AppendFlag(document.AppendFlag(buffer, a.IsMajoritySufficient), a.IsAddOn), a.IsBackbone)
 		buffer = document.AppendList(buffer, a.ContinuedPartners, varint.AppendBytes)
 	}
@@ -109,7 +109,7 @@ func readGuidance(reader *varint.Reader, q *document.Query) Guidance {
 	assessments := make([]Assessment, len(q.Therapies))
 	for therapy := range assessments {
 		assessments[therapy] = Assessment{
-			Standing: q.ReadWord(reader), Note: readText(), RequiredFor: readText(), UnstatedFinding: readText(), UnconfirmedFinding: readText(),
+			Standing: q.ReadWord(reader), Note: readText(), RequiredFor: readText(), UnstatedFinding: readText(), Objection: readText(),
 			IsMajoritySufficient: readFlag(), IsAddOn: readFlag(), IsBackbone: readFlag(),
 			ContinuedPartners: document.ReadList(reader, document.ReadText),
 		}

@@ -78,11 +78,11 @@ func (r *rules) isLoneSmallRow(therapy int) bool {
 	return r.getRanked() == 1<<therapy && courseCount < minLoneCourseCount && !isExempt
 }
 
-// findUnconfirmedVeto returns the cause of a veto of a leading set whose member needs a result that the profile lacks, or "".
-func (r *rules) findUnconfirmedVeto(leading []int) string {
+// findObjectionVeto returns the cause of a veto of a leading set with a member that has an Objection, or "".
+func (r *rules) findObjectionVeto(leading []int) string {
 	for _, member := range leading {
-		if finding := r.Assessments[member].UnconfirmedFinding; finding != "" {
-			return r.Therapies[member] + " leads, but needs " + finding + ", and the profile does not state that result"
+		if objection := r.Assessments[member].Objection; objection != "" {
+			return r.Therapies[member] + " leads, but " + objection
 		}
 	}
 	return ""

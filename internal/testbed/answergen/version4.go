@@ -63,7 +63,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 			assessment.RequiredFor = choose(random, "EGFR:T790M", "EGFR:T790M", "ERBB2:positive")
 		}
 		if isRare() {
-			assessment.UnconfirmedFinding = "ER:positive"
+			assessment.Objection = "needs ER:positive, and the profile does not state that result"
 		}
 		if random.IntN(4) == 0 {
 			assessment.ContinuedPartners = []string{choose(random, query.Therapies...), "therapy_1"}

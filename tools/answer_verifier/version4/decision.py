@@ -22,7 +22,7 @@ class Therapy:
     note: str
     required_for: str
     unstated_finding: str
-    unconfirmed_finding: str
+    objection: str
     majority_sufficient: bool
     add_on: bool
     backbone: bool
@@ -44,7 +44,7 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
         note=document["therapy_notes"][t],
         required_for=assessment.get("required_for", ""),
         unstated_finding=assessment.get("unstated_finding", ""),
-        unconfirmed_finding=assessment.get("unconfirmed_finding", ""),
+        objection=assessment.get("objection", ""),
         majority_sufficient=assessment.get("majority_sufficient", False),
         add_on=assessment.get("add_on", False),
         backbone=assessment.get("backbone", False),
@@ -164,7 +164,7 @@ class Decision:
                 yield Veto("lone row", ranked[0])
 
     def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:
-        yield from (Veto("unconfirmed", self.therapies[m]) for m in members if self.therapies[m].unconfirmed_finding)
+        yield from (Veto("objection", self.therapies[m]) for m in members if self.therapies[m].objection)
         if not members or self.evidence.document["profile"]["endpoint"] != "alive_12m":
             return
         if self.targeted and self.targeted.isdisjoint(members):

@@ -151,8 +151,8 @@ def describe_veto(decision: Decision, veto: Veto) -> tuple[str, str]:
         return f"most matching patients have an alteration of {t.unstated_finding}, which the profile does not state", describe_needed_finding(t)
     if veto.kind == "lone row":
         return f"{t.name} is the only eligible therapy with figures, and few patients received it", ""
-    if veto.kind == "unconfirmed":
-        return f"{t.name} leads, but needs {t.unconfirmed_finding}, and the profile does not state that result", ""
+    if veto.kind == "objection":
+        return f"{t.name} leads, but {t.objection}", ""
     if veto.winner:
         return f"{t.name} leads by survival, which includes the effect of later therapies, but {veto.winner.name} did better at 6 months", ""
     targeted = join_names(decision.therapies[index] for index in sorted(decision.targeted))

@@ -71,6 +71,7 @@ export function createFindingsField(onChange) {
   /** @param {Item} item */
   function renderControls(item) {
     if (item.reason === "performance status") return html.span({ class: "match" }, "Performance status");
+    if (item.reason === "condition") return html.span({ class: "match" }, "For the clinical rules, not matched");
     if (item.reason) return html.span({ class: "match" }, `Not used: ${reasonLabels[item.reason] ?? item.reason}`);
     // An edit outlasts an empty input, because its text would otherwise lose its heading.
     if (item.id === editedItem?.id) {

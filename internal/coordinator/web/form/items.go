@@ -18,6 +18,9 @@ var tableHeaderPattern = lazyregexp.New(`(?i)^(gene|biomarker|test)([ \t]+(varia
 // reasonECOG marks an item that states the performance status.
 const reasonECOG notation.NonAlterationReason = "performance status"
 
+// reasonCondition marks an item that gives only a qualifier.
+const reasonCondition notation.NonAlterationReason = "condition"
+
 // Item is a finding, a non-alteration with its Reason, or a text with its Problem.
 type Item struct {
 	// ID stays the same while other items change.
@@ -137,6 +140,10 @@ func (f *findingsField) formatFinding(finding profile.Biomarker) string {
 func (f *findingsField) addStatement(statement notation.Statement, isFirst bool) {
 	if input.FindECOG(statement.Text) != "" {
 		f.addItem(Item{Text: statement.Text, Reason: reasonECOG, entryIndex: statement.CellIndex})
+		return
+	}
+	if notation.FindConditionTerm(statement.Text) != "" {
+		f.addItem(Item{Text: statement.Text, Reason: reasonCondition, entryIndex: statement.CellIndex})
 		return
 	}
 	if statement.IsBareResult || isFirst && f.canDescribeFinding(statement) {

@@ -1,0 +1,44 @@
+package eligibility
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/drug"
+)
+
+// setObjections gives each of therapies that can be ranked the cause of the first objection against it.
+func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
+	for _, objection := range loadRules().Objections {
+		if !objection.objectsFor(p) {
+			continue
+		}
+		for index := range assessments {
+			assessment := &assessments[index]
+			canRank := assessment.Standing.IsRankable() || assessment.IsMajoritySufficient
+			if canRank && assessment.Objection == "" && objection.objectsTo(&therapies[index]) {
+				assessment.Objection = objection.Cause
+			}
+		}
+	}
+}
+
+// objectsFor reports whether p meets the conditions of the objection r, and the counted patients need not.
+// Its Findings must be only in the context, and a failed drug of its After must not be matched by a history or a later line.
+func (r *rule) objectsFor(p *patient) bool {
+	isListedFailure := func(prior drug.Drug) bool { return namesDrug(r.After, prior) }
+	switch {
+	case !r.appliesTo(p):
+		return false
+	case len(r.Findings) > 0:
+		return slices.ContainsFunc(p.findings, r.namesFinding) && !slices.ContainsFunc(p.Biomarkers, r.namesFinding)
+	case len(r.After) > 0:
+		return slices.ContainsFunc(p.failedDrugs, isListedFailure) && p.After == "" && p.Line <= 1
+	}
+	return true
+}
+
+// objectsTo reports whether the objection r holds against t. Without Drugs, it holds against every therapy.
+func (r *rule) objectsTo(t *Therapy) bool {
+	isCovered := func(d drug.Drug) bool { return r.coversDrug(d) && (!r.NeedsOwnRow || !d.IsUnspecified()) }
+	return len(r.Drugs) == 0 || slices.ContainsFunc(t.listDrugs(), isCovered) && r.holdsInTherapy(t)
+}

@@ -1,0 +1,52 @@
+package notation
+
+import (
+	"regexp"
+	"slices"
+	"sync"
+)
+
+// This file reads the statements among the findings that are about the patient, and give a qualifier in place of a finding.
+
+// condition is a qualifier's term with the pattern of a whole statement.
+type condition struct{ term, pattern string }
+
+const zygosityPattern = `(?:,? \(?(?:(?:hetero|homo)zygous|carrier|(?:poor|intermediate) metaboli[sz]er)\)?)*`
+
+// The clinical rules read all but the last three.
+var conditions = []condition{
+	{"dpd deficiency", `(?:partial |complete )?dpd deficien(?:t|cy)|dpyd (?:poor|intermediate) metaboli[sz]er|` +
+		`dpyd:? ?(?:\*1/)?\*(?:2a|13)(?:/\*(?:1|2a|13))?` + zygosityPattern},
+	{"ugt1a1 deficiency", `ugt1a1 poor metaboli[sz]er|ugt1a1:? ?\*(?:28|6)(?:/\*(?:28|6)| homozygous)` + zygosityPattern},
+	{"cisplatin ineligible", `cisplatin[ -](?:ineligible|unfit)|(?:ineligible|unfit|not eligible) for cisplatin`},
+	{"platinum ineligible", `platinum[ -](?:ineligible|unfit)|(?:ineligible|unfit|not eligible) for platinum`},
+	{"reduced lvef", `(?:reduced|low) lvef|lvef:? (?:of )?(?:[1-4]\d|< ?50) ?%`},
+	{"interstitial lung disease", `interstitial lung disease|ild|(?:pulmonary|lung) fibrosis`},
+	{"autoimmune disease", `(?:active )?autoimmune disease`},
+	{"organ transplant", `(?:organ|kidney|renal|liver|heart|lung) transplant(?: recipient)?`},
+	{"hla a02 negative", `hla-a\*?0?2(?::01)?[ -]neg(?:ative)?`},
+	{"hla a02 positive", `hla-a\*0?2(?::01)?[ -]pos(?:itive)?`},
+	{"normal lvef", `normal lvef|lvef:? (?:of )?(?:>=? ?)?[5-8]\d ?%`},
+	{"no driver", `no (?:known |actionable )?driver(?:s| mutations?| alterations?)?`},
+}
+
+// loadConditionPattern has one group for each of conditions, and ends like ecogFieldPattern.
+var loadConditionPattern = sync.OnceValue(func() *regexp.Regexp {
+	alternatives := ""
+	for _, c := range conditions {
+		alternatives += "|(" + c.pattern + ")"
+	}
+	return regexp.MustCompile(`(?i)^ *(?:` + alternatives[1:] + `) *(?:[,;\n]|\.?$|\. )`)
+})
+
+// FindConditionTerm returns the qualifier for the statement at the start of text, such as "cisplatin-ineligible", or "".
+func FindConditionTerm(text string) string {
+	groups := loadConditionPattern().FindStringSubmatch(text)
+	if groups == nil {
+		return ""
+	}
+	return conditions[slices.IndexFunc(groups[1:], func(group string) bool { return group != "" })].term
+}
+
+// isPatientField reports whether text starts with a statement about the patient, which changes no finding beside it.
+func isPatientField(text string) bool { return IsECOGField(text) || FindConditionTerm(text) != "" }
