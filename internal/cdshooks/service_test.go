@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -187,4 +188,18 @@ func FuzzCall(f *testing.F) {
 			t.Fatalf("got %d %s and the requests %q", response.Code, response.Body, service.listRequests())
 		}
 	})
+}
+
+func TestFindingThatOnlyARuleNamesIsSent(t *testing.T) {
+	findings := profile.SplitBiomarkers("CD274:negative DPYD:truncating TP53:R175H")
+	subject := newTumor(definition.DefaultDefinition(), profile.Profile{CancerType: "STAD"}, findings)
+	if !slices.Equal(subject.profile.Context, findings[:2]) || !slices.Equal(subject.unsentBiomarkers, findings[2:]) {
+		t.Errorf("the context is %v, and the unsent findings are %v; error %v", subject.profile.Context, subject.unsentBiomarkers, subject.err)
+	}
+}
+
+func TestKnownIssueChartGenotypeIsNotRead(t *testing.T) {
+	genotype := fhir.NewObservation("", "2024-01-01", "", "*2A/*2A poor metabolizer").With("code", fhir.Object{"text": "DPYD genotype"})
+	cards := newFixture(t).getCards(outcomesPath, newOrderSelect("osimertinib", lungCancer, genotype))
+	require.KnownIssue(t, strings.Contains(strings.ToLower(cards[0].Detail), "dpyd") || strings.Contains(cards[0].Detail, "dpd deficiency"), true, false)
 }

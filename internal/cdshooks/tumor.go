@@ -211,6 +211,9 @@ func newTumor(definition *definition.Definition, base profile.Profile, findings 
 	var findingsByUse [useNone + 1][]profile.Biomarker
 	for _, finding := range findings {
 		use := classifyFinding(definition, finding)
+		if use == useNone && eligibility.DependsOnFinding(definition.Vocabulary.Lineage(base.CancerType), finding) {
+			use = useContext
+		}
 		findingsByUse[use] = append(findingsByUse[use], finding)
 	}
 	base.Biomarkers, base.Context = slices.Concat(findingsByUse[useDriver], findingsByUse[usePredictive]), findingsByUse[useContext]

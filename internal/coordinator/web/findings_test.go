@@ -80,7 +80,7 @@ func TestCorrectionOfALinkOrRegimenChangesOneWord(t *testing.T) {
 }
 
 func TestMatchBoxesShowTheMatchedFindings(t *testing.T) {
-	_, b := openForm(t, "cancer_type=HGSOC")
+	_, b := openForm(t, "cancer_type=HGSOC%20maintenance")
 	b.waitForText(".criteria", "HGSOC")
 	b.fillInput("#finding", "BRCA wildtype; TP53 R175H")
 	b.waitForText(".criteria", "BRCA1 wildtype · BRCA2 wildtype")
@@ -295,4 +295,12 @@ func TestTypedTextStaysInTheBrowser(t *testing.T) {
 	for _, text := range []string{"SECRET", "adenocarcinoma", "amplification"} {
 		c.expectNoRequestWith(text)
 	}
+}
+
+func TestConditionAmongTheFindingsBecomesAQualifier(t *testing.T) {
+	_, b := openForm(t, "cancer_type=BLCA")
+	b.waitForText(".criteria", "BLCA")
+	b.fillInput("#finding", "FGFR3 S249C, cisplatin-ineligible")
+	b.waitForText("#finding-items", "For the clinical rules, not matched")
+	b.waitForText(".profile-form", "FGFR3 S249C", "cisplatin ineligible")
 }

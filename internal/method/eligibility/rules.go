@@ -61,9 +61,23 @@ var loadRules = sync.OnceValue(func() *ruleFile {
 
 // DependsOnQualifier reports whether qualifier can change an assessment for a cancer type with the OncoTree codes of lineage.
 func DependsOnQualifier(lineage []string, qualifier string) bool {
+	return loadRules().FailureQualifiers[qualifier] != "" || hasRuleIn(lineage, func(r *rule) bool {
+		return slices.Contains(r.Qualifiers, qualifier) || slices.Contains(r.ExceptQualifiers, qualifier)
+	})
+}
+
+// DependsOnFinding is DependsOnQualifier for a canonical finding.
+func DependsOnFinding(lineage []string, finding profile.Biomarker) bool {
+	return hasRuleIn(lineage, func(r *rule) bool {
+		return r.namesFinding(finding) || r.isInSet(finding, r.Beside) || r.isInSet(finding, r.Unless)
+	})
+}
+
+// hasRuleIn reports whether isMatch holds for a rule of any cancer type, or of one in lineage.
+func hasRuleIn(lineage []string, isMatch func(*rule) bool) bool {
 	isInLineage := func(code string) bool { return slices.Contains(lineage, code) }
-	return loadRules().FailureQualifiers[qualifier] != "" || slices.ContainsFunc(loadRules().listRules(), func(r *rule) bool {
-		return slices.Contains(r.Qualifiers, qualifier) && (len(r.CancerTypes) == 0 || slices.ContainsFunc(r.CancerTypes, isInLineage))
+	return slices.ContainsFunc(loadRules().listRules(), func(r *rule) bool {
+		return (len(r.CancerTypes) == 0 || slices.ContainsFunc(r.CancerTypes, isInLineage)) && isMatch(r)
 	})
 }
 
