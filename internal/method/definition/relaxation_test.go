@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestRelaxationsNeverReachAGeneOrAnOrgan(t *testing.T) {
@@ -118,4 +119,13 @@ func BenchmarkRegimenRelaxations(b *testing.B) {
 			definition.ListRelaxations(input)
 		}
 	})
+}
+
+func TestDroppedStageAndLineAreQualifiersUntilTheyAreStatedAgain(t *testing.T) {
+	definition := DefaultDefinition()
+	steps := definition.ListRelaxations(profile.Profile{CancerType: "BREAST", Stage: "IV", Line: 1})
+	broadest := steps[len(steps)-1].Profile
+	require.Equal(t, strings.Join(broadest.Qualifiers, ";"), "line 1;stage iv")
+	broadest.Stage, broadest.Line = "III", 2
+	require.Equal(t, len(require.Value(definition.NormalizeProfile(broadest, nil)).Qualifiers), 0)
 }

@@ -95,7 +95,9 @@ func ListQualifiers(v *vocabulary.Vocabulary, input, canonical profile.Profile) 
 		if !loadQualifierTables().terms[term] {
 			return nil, profile.NewFieldError(fmt.Sprintf("qualifiers[%d]", index), nil, `unknown qualifier %s; expected a term such as "brain metastases"`, profile.QuoteTerm(text))
 		}
-		terms = append(terms, term)
+		if !isSuperseded(term, input) {
+			terms = append(terms, term)
+		}
 	}
 	if input.CancerType != canonical.CancerType && canonical.CancerType != "" {
 		terms = append(terms, listDiagnosisQualifiers(v, input.CancerType)...)
@@ -118,6 +120,14 @@ func ListQualifiers(v *vocabulary.Vocabulary, input, canonical profile.Profile) 
 		terms = subtractWords(terms, []string{"metastatic", "advanced"})
 	}
 	return slices.Compact(slices.Sorted(slices.Values(terms))), nil
+}
+
+// isSuperseded reports whether term is a stage or a line that broadening has dropped, and input states one again.
+func isSuperseded(term string, input profile.Profile) bool {
+	return slices.ContainsFunc([]profile.Dimension{profile.DimensionStage, profile.DimensionLine}, func(dimension profile.Dimension) bool {
+		isTerm := func(value string) bool { return dimension.FormatQualifier(value) == term }
+		return input.GetValue(dimension) != "" && slices.ContainsFunc(profile.Dimensions[dimension].Values, isTerm)
+	})
 }
 
 var loadSubstagePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)[IV1-4][ -]?(?:[A-ES][1-3]?|[AB][ESX])\s*$`) })

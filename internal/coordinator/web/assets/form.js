@@ -13,10 +13,14 @@ const anyHistory = "any";
 /** The choices that a canonical profile with after keeps as qualifiers. */
 const choicesByQualifier = new Map([["line 2", { line: 2 }], ["line 3 or later", { line: 3 }], ["ecog 0-1", { ecog: "0-1" }], ["ecog 2+", { ecog: "2+" }]]);
 
-/** Returns profile with those qualifiers as choices again. @param {{qualifiers?: string[]}} profile */
+/**
+ * Returns profile with those qualifiers as choices again. Without after, a line is one that broadening has dropped, and stays a qualifier.
+ * @param {{qualifiers?: string[], after?: string}} profile
+ */
 function restoreChoices(profile) {
-  const qualifiers = profile.qualifiers?.filter((qualifier) => !choicesByQualifier.has(qualifier));
-  return Object.assign({}, profile, { qualifiers }, ...(profile.qualifiers ?? []).map((qualifier) => choicesByQualifier.get(qualifier)));
+  const findChoice = (qualifier) => (profile.after || !qualifier.startsWith("line ") ? choicesByQualifier.get(qualifier) : undefined);
+  const qualifiers = profile.qualifiers?.filter((qualifier) => !findChoice(qualifier));
+  return Object.assign({}, profile, { qualifiers }, ...(profile.qualifiers ?? []).map(findChoice));
 }
 
 export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies }) {
