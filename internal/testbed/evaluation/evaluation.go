@@ -108,7 +108,7 @@ func Run(options Options) (*Report, error) {
 		case StudyNoise:
 			err = runNoiseStudy(&options, report)
 		case StudyLifetime:
-			err = runLifetimeStudy(&options, report)
+			err = runLifetimeStudy(m, &options, report)
 		case StudyWithholding:
 			err = runWithholdingStudy(&options, report)
 		}

@@ -2,6 +2,7 @@ package evaluation
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -45,11 +46,30 @@ func newNetworkModel(sites []synth.Site, seed uint64, month int) *networkModel {
 		if _, isListed := regionIndexes[site.Region]; !isListed {
 			regionIndexes[site.Region] = len(regionIndexes)
 		}
-		size := float64(site.CaseCount) * (1 + monthlyGrowth*float64(month))
+		size := computeGrownSize(site.CaseCount, month)
 		n.sizes, n.regions, totalBounds = append(n.sizes, size), append(n.regions, regionIndexes[site.Region]), append(totalBounds, evidence.RoundUpToBound(int(size)))
 	}
 	n.regionCount, n.summary = len(regionIndexes), withholding.NewNetwork(totalBounds)
 	return n
+}
+
+func computeGrownSize(caseCount, month int) float64 {
+	return float64(caseCount) * (1 + monthlyGrowth*float64(month))
+}
+
+// roundShares returns m at the resolution of stepsPerDoubling.
+func (m networkMatches) roundShares() networkMatches {
+	roundShare := func(share float64) float64 {
+		return math.Exp2(math.Round(stepsPerDoubling*math.Log2(share)) / stepsPerDoubling)
+	}
+	return networkMatches{roundShare(m.share), roundShare(m.coarseShare)}
+}
+
+// drawSite returns the matches and the coarse bound of a site with size patients.
+func (m networkMatches) drawSite(size float64, random *rand.Rand) (patientCount int, coarseBound int32) {
+	drawCount := func(mean float64) int { return int(distuv.Poisson{Lambda: max(mean, 0), Src: random}.Rand()) }
+	patientCount = drawCount(size * m.share)
+	return patientCount, evidence.RoundUpToBound(patientCount + drawCount(size*(m.coarseShare-m.share)))
 }
 
 // modelGather is the first round of a query at one entry, without the simulated site.
@@ -66,15 +86,11 @@ type modelGather struct {
 
 // getGathers returns a gather of q for the entry of each region.
 func (n *networkModel) getGathers(q *monthlyQuery) []*modelGather {
-	matches := q.getNetworkMatches()
-	roundShare := func(share float64) float64 {
-		return math.Exp2(math.Round(stepsPerDoubling*math.Log2(share)) / stepsPerDoubling)
-	}
-	filterCount := withholding.CountFilters(&q.profile)
-	key := [3]float64{roundShare(matches.share), roundShare(matches.coarseShare), float64(filterCount)}
+	matches, filterCount := q.getNetworkMatches().roundShares(), withholding.CountFilters(&q.profile)
+	key := [3]float64{matches.share, matches.coarseShare, float64(filterCount)}
 	n.mutex.Lock()
 	if n.gathers[key] == nil {
-		n.gathers[key] = sync.OnceValue(func() []*modelGather { return n.drawGathers(networkMatches{key[0], key[1]}, filterCount) })
+		n.gathers[key] = sync.OnceValue(func() []*modelGather { return n.drawGathers(matches, filterCount) })
 	}
 	getResult := n.gathers[key]
 	n.mutex.Unlock()
@@ -83,11 +99,10 @@ func (n *networkModel) getGathers(q *monthlyQuery) []*modelGather {
 
 func (n *networkModel) drawGathers(matches networkMatches, filterCount int) (gathers []*modelGather) {
 	random := newRandom(n.seed, "network", n.month, matches)
-	drawCount := func(mean float64) int { return int(distuv.Poisson{Lambda: max(mean, 0), Src: random}.Rand()) }
 	sites := make([]withholding.Site, len(n.sizes))
 	for index, size := range n.sizes {
-		patientCount := drawCount(size * matches.share)
-		sites[index] = newUnspentSite(patientCount, int(size), evidence.RoundUpToBound(patientCount+drawCount(size*(matches.coarseShare-matches.share))))
+		patientCount, coarseBound := matches.drawSite(size, random)
+		sites[index] = newUnspentSite(patientCount, int(size), coarseBound)
 	}
 	byDemand := map[withholding.Demand]*modelGather{}
 	for region := range n.regionCount {
@@ -133,11 +148,11 @@ func newModelGather(demand withholding.Demand, sites []withholding.Site, positio
 
 func (g *modelGather) isRare() bool { return g.patientCount < withholding.RarePatientCount }
 
-// reviewKey is the part of a reply without a packet that withholding.Review reads.
+// reviewKey is the part of a reply that withholding.Review reads.
 type reviewKey struct {
-	state evidence.State
-	bound int32
-	retry evidence.Retry
+	state               evidence.State
+	patientCount, bound int32
+	retry               evidence.Retry
 }
 
 // siteReview is the part of a withholding.Revision that concerns the simulated site.
@@ -146,9 +161,9 @@ type siteReview struct {
 	demand                 withholding.Demand
 }
 
-// reviewReply returns what the entry does about the simulated site's reply, which is withheld or refused.
+// reviewReply returns what the entry does about the simulated site's reply, which is withheld, outdated or refused.
 func (g *modelGather) reviewReply(reply *evidence.Reply) siteReview {
-	key := reviewKey{reply.State, reply.WithheldBound, reply.Retry}
+	key := reviewKey{reply.State, reply.Packet.PatientCount, reply.GetUnsentBound(), reply.Retry}
 	cached, _ := g.reviews.Load(key)
 	review, isCached := cached.(siteReview)
 	if !isCached {

@@ -3,7 +3,7 @@ package evaluation
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,39 +40,9 @@ func (s *memoryStorage) CompareAndSwap(_ context.Context, _ uint64, reservation 
 	return 1, nil
 }
 
-// siteKind describes one simulated site.
-type siteKind struct {
-	patientCount  int
-	hasDensePanel bool
-	// hasYearlyGap gives the audit log a gap in the sixth month of each year, as after a crash.
-	hasYearlyGap bool
-}
-
-func (k siteKind) formatName() string {
-	switch {
-	case k.hasDensePanel:
-		return fmt.Sprintf("%d, dense panel", k.patientCount)
-	case k.hasYearlyGap:
-		return fmt.Sprintf("%d, a crash each year", k.patientCount)
-	}
-	return fmt.Sprint(k.patientCount)
-}
-
-// siteMonth holds a site's figures for one month. Queries are counted as often as they are asked.
-type siteMonth struct {
-	spent, limit                      uint64
-	queryCount                        int
-	refusedCount, refusedRareCount    int
-	fewMatchedCount, fewRetainedCount int
-}
-
-func (m *siteMonth) computeRetainedPercent() float64 {
-	return 100 * float64(m.fewRetainedCount) / float64(m.fewMatchedCount)
-}
-
 // lifetimeSite runs the product's guard and ledger for one site.
 type lifetimeSite struct {
-	siteKind
+	siteHistory
 	hospital   synth.Site
 	definition *definition.Definition
 	version    *disclosure.Version
@@ -84,17 +54,16 @@ type lifetimeSite struct {
 	completeSince uint64
 	// exposures holds, by patient index, the sum over the patient's releases of the cost divided by the patient count.
 	exposures map[uint32]float64
-	months    []siteMonth
 }
 
 func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.Definition) (*lifetimeSite, error) {
-	generated, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: seed, MaxCaseCount: kind.patientCount, HasDensePanel: kind.hasDensePanel})
+	generated, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: seed, MaxCaseCount: kind.PatientCount, HasDensePanel: kind.HasDensePanel})
 	if err != nil {
 		return nil, err
 	}
 	storage := &memoryStorage{}
 	s := &lifetimeSite{
-		siteKind: kind, hospital: generated.Sites[0], definition: networkDefinition,
+		siteHistory: siteHistory{siteKind: kind}, hospital: generated.Sites[0], definition: networkDefinition,
 		ledger: ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: func() time.Time { return time.Time{} }}),
 		isSent: map[evidence.ReleaseID]bool{}, exposures: map[uint32]float64{},
 	}
@@ -103,7 +72,7 @@ func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.D
 
 // runMonth imports the next month's export, and answers queries.
 func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) (err error) {
-	month := len(s.months)
+	month := len(s.Months)
 	s.version, err = disclosure.Build(disclosure.BuildInput{
 		Number: uint64(month + 1), Courses: s.hospital.ListCourses(month), Previous: s.version, Definition: s.definition, Key: studyKey,
 		IsUnsent: func(id evidence.ReleaseID, number uint64) bool { return !s.isSent[id] && number >= s.completeSince },
@@ -113,26 +82,27 @@ func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) (
 	}
 	s.settings.MaxPatientCount = max(s.settings.MaxPatientCount, uint64(s.version.PatientCount()))
 	s.ledger.SetLimits(s.settings.ComputeLimits(&config.Site{}))
-	var result siteMonth
+	result := siteMonth{Packets: map[packetClass]packetCounts{}}
 	for index := range queries {
 		if err := s.answerQuery(&queries[index], network, index, &result); err != nil {
 			return err
 		}
 	}
-	if s.hasYearlyGap && month%monthsPerYear == 5 {
+	if s.HasYearlyGap && month%monthsPerYear == 5 {
 		s.completeSince = s.version.Number() + 1
 	}
 	status, err := s.ledger.GetStatus()
-	result.spent, result.limit = status.Spent, status.SitePoints
-	s.months = append(s.months, result)
+	result.Spent, result.Limit = status.Spent, status.SitePoints
+	s.Months = append(s.Months, result)
 	return err
 }
 
 // answerQuery asks q at as many entries as its count allows, from entryIndex on, until one makes the site pay.
 func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entryIndex int, result *siteMonth) (err error) {
-	result.queryCount += q.count
+	result.QueryCount += q.count
 	reply := s.version.ComputeReply(q.profile, &s.scratch)
 	parts, outcome := slices.Clone(s.scratch.ListParts()), sendOutcome{patientCount: int(reply.Packet.PatientCount)}
+	wasPaid := len(parts) > 0 && s.isSent[parts[0].ID]
 	getGather := func(offset int) *modelGather { return network.getGathers(q)[(entryIndex+offset)%network.regionCount] }
 	for offset := 0; len(parts) > 0 && !s.isSent[parts[0].ID] && offset < min(q.count, network.regionCount) && err == nil; offset++ {
 		if ledger.ComputeCost(uint64(parts[0].PatientCount)) == 0 { // No demand withholds it, so the model can skip its gather.
@@ -141,10 +111,13 @@ func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entry
 			outcome, err = s.runGather(q.profile, getGather(offset), parts[0])
 		}
 	}
+	if len(parts) > 0 && ledger.ComputeCost(uint64(parts[0].PatientCount)) > 0 {
+		result.countRequests(q, int(parts[0].PatientCount), wasPaid, s.isSent[parts[0].ID])
+	}
 	if outcome.isRefused {
-		result.refusedCount += q.count
+		result.RefusedCount += q.count
 		if getGather(0).isRare() {
-			result.refusedRareCount += q.count
+			result.RefusedRareCount += q.count
 		}
 	}
 	if len(parts) > 0 && s.isSent[parts[0].ID] && err == nil {
@@ -155,10 +128,33 @@ func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entry
 	}
 	matchedCount := s.version.CountMatchingPatients(q.profile, &s.scratch)
 	if matchedCount > 0 && matchedCount <= maxFewMatchCount && s.isPacketNeeded(q.profile, getGather(0), matchedCount) {
-		result.fewMatchedCount += q.count * matchedCount
-		result.fewRetainedCount += q.count * outcome.patientCount
+		result.FewMatchedCount += q.count * matchedCount
+		result.FewRetainedCount += q.count * outcome.patientCount
 	}
 	return err
+}
+
+// countRequests adds the requests of q for a packet of patientCount. wasPaid is its state at the month's first one, and isPaid at the others.
+func (m *siteMonth) countRequests(q *monthlyQuery, patientCount int, wasPaid, isPaid bool) {
+	for r := range recurrenceCount {
+		class := classifyPacket(r, q.getNetworkMatches(), patientCount)
+		counts := m.Packets[class]
+		counts.RequestCount += q.countRequests(r)
+		if wasPaid || isPaid && r == askedThisMonth {
+			counts.PaidCount += q.countRequests(r)
+		}
+		m.Packets[class] = counts
+	}
+}
+
+// finishHistory returns a copy that does not retain the site.
+func (s *lifetimeSite) finishHistory() *siteHistory {
+	history, patientCount := s.siteHistory, s.version.PatientCount()
+	exposures := slices.Sorted(maps.Values(s.exposures))
+	exposures = append(make([]float64, patientCount), exposures...)[len(exposures):]
+	e := &history.Exposure
+	e.Median, e.Mean, e.Percentile99, e.Max = exposures[patientCount/2], computeMean(exposures), exposures[patientCount*99/100], exposures[patientCount-1]
+	return &history
 }
 
 // describeSite returns the site's state for a new packet of p with patientCount, if it has no paid one.
@@ -195,7 +191,10 @@ func (s *lifetimeSite) runGather(p profile.Profile, gather *modelGather, total d
 	}
 	action, reply := gather.demand.ChooseAction(&site)
 	var review siteReview
-	if action == withholding.ActionWithhold || action == withholding.ActionRefuse {
+	if action == withholding.ActionReplay {
+		reply, reply.Retry = paid, withholding.OutdatedRetry
+	}
+	if action != withholding.ActionSend && gather.demand.IsCommon {
 		review = gather.reviewReply(&reply)
 		if review.isRequested {
 			action, _ = review.demand.ChooseAction(&site)

@@ -1,29 +1,63 @@
 package evaluation
 
 import (
+	"os"
+	"reflect"
+	"slices"
 	"testing"
 
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
+func newSmallPanelStudy(lifetime LifetimeOptions) *panelStudy {
+	options := &Options{Seed: 1, SiteCount: 100, MaxCaseCount: 30_000, Lifetime: lifetime}
+	return &panelStudy{Options: options, network: require.Value(options.newNetwork(options.SiteCount))}
+}
+
 func TestLifetimeOfSmallSites(t *testing.T) {
 	t.Parallel()
-	options := &Options{Seed: 1, SiteCount: 100, MaxCaseCount: 30_000, Lifetime: LifetimeOptions{
-		MonthCount: 8, DailyQuestionCount: 500, SiteSizes: []int{300, 1500},
-	}}
-	sites := require.Value(simulateLifetime(options, require.Value(options.newNetwork(options.SiteCount)), false))
-	for _, site := range sites {
-		for month, m := range site.months {
-			if m.spent == 0 || m.spent > m.limit || m.refusedRareCount > 0 {
-				t.Errorf("%s, month %d: %d of %d points spent and %d rare profiles refused", site.formatName(), month+1, m.spent, m.limit, m.refusedRareCount)
+	study := newSmallPanelStudy(LifetimeOptions{MonthCount: 8, DailyQuestionCount: 500, SiteSizes: []int{300, 1500}, HistoryDirectory: t.TempDir()})
+	require.NoError(t, study.runPanel(nil))
+	for _, history := range study.histories {
+		for month, m := range history.Months {
+			if m.Spent == 0 || m.Spent > m.Limit || m.RefusedRareCount > 0 {
+				t.Errorf("%s, month %d: %d of %d points spent and %d rare profiles refused", history.formatName(), month+1, m.Spent, m.Limit, m.RefusedRareCount)
 			}
 		}
-		var exposureSum float64
-		for _, exposure := range site.exposures {
-			exposureSum += exposure
-		}
-		spent := float64(site.months[len(site.months)-1].spent)
-		requireWithin(t, site.formatName()+": sum of the patients' points", exposureSum, spent-1e-6, spent+1e-6)
+		// The limit is 25 points for each patient, and those who have withdrawn keep their points.
+		last := history.Months[len(history.Months)-1]
+		meanPoints := 25 * float64(last.Spent) / float64(last.Limit)
+		requireWithin(t, history.formatName()+": mean of the patients' points", history.Exposure.Mean, 0.99*meanPoints, 1.01*meanPoints)
 	}
-	requireWithin(t, "patients retained in the last month, %", sites[1].months[7].computeRetainedPercent(), 55, 100)
+	requireWithin(t, "patients retained in the last month, %", study.histories[1].Months[7].computeRetainedPercent(), 55, 100)
+
+	t.Run("stored histories", func(t *testing.T) {
+		simulated := study.histories
+		study.OnProgress = func(step string) { t.Errorf("a stored site was simulated again: %s", step) }
+		require.NoError(t, study.collectHistories(study.Lifetime.listSiteKinds(false)))
+		if !reflect.DeepEqual(study.histories, simulated) {
+			t.Error("the stored histories differ from the simulated ones")
+		}
+		require.NoError(t, os.WriteFile(study.getHistoryPath(simulated[0].siteKind), []byte("{}"), 0o600))
+		if _, err := study.readHistory(simulated[0].siteKind); err == nil {
+			t.Error("a history without months was accepted")
+		}
+	})
+	t.Run("answers", func(t *testing.T) {
+		outcomes, queries := newHeldOutModel(), study.newTraffic().drawMonth(0)
+		measureFirstMonth := func(histories []*siteHistory) answerMonth {
+			return newAgedNetwork(study.network.Sites, histories, outcomes, study.Seed, 0).measureAnswers(queries, 60)
+		}
+		fresh := measureFirstMonth([]*siteHistory{{siteKind: siteKind{PatientCount: 1500}, Months: []siteMonth{{Limit: 1000}}}})
+		if fresh[eventRefusal]+fresh[eventBudgetEscalation] > 0 || fresh[eventSuggestion] == 0 {
+			t.Errorf("unspent sites give the shares %v, expected suggestions and no refusal", fresh)
+		}
+		exhausted := []*siteHistory{{siteKind: siteKind{PatientCount: 1500}, Months: []siteMonth{{Spent: 1000, Limit: 1000}}}}
+		unpaid := measureFirstMonth(exhausted)
+		requireWithin(t, "share of budget escalations if the sites are exhausted and have paid for nothing", unpaid[eventBudgetEscalation], 0.2, 1)
+		exhausted[0].Months[0].Packets = study.histories[1].Months[0].Packets
+		if paid := measureFirstMonth(exhausted); paid[eventBudgetEscalation] >= unpaid[eventBudgetEscalation] || slices.Max(paid[:]) > 1 {
+			t.Errorf("paid packets give the shares %v, expected fewer budget escalations than in %v", paid, unpaid)
+		}
+	})
 }

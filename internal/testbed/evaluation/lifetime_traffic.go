@@ -21,8 +21,41 @@ var lifetimeShares = synth.NamedShares{Regimen: 0.5, After: 0.3, ECOG: 0.1}
 type monthlyQuery struct {
 	profile profile.Profile
 	count   int
-	// getNetworkMatches computes its result on demand, because most queries never need it.
-	getNetworkMatches func() networkMatches
+	// isNew is set unless an earlier month has asked for it.
+	isNew     bool
+	reference *referenceCohort
+	estimate  *matchEstimate
+}
+
+// matchEstimate caches the result of getNetworkMatches across months. Most queries never need it.
+type matchEstimate struct {
+	once    sync.Once
+	matches networkMatches
+}
+
+func (q *monthlyQuery) getNetworkMatches() networkMatches {
+	q.estimate.once.Do(func() { q.estimate.matches = q.reference.estimateMatches(q.profile) })
+	return q.estimate.matches
+}
+
+// recurrence says when the profile of a request was last asked for.
+type recurrence int
+
+const (
+	askedNever recurrence = iota
+	askedInEarlierMonth
+	askedThisMonth
+	recurrenceCount
+)
+
+func (q *monthlyQuery) countRequests(r recurrence) int {
+	switch {
+	case r == askedThisMonth:
+		return q.count - 1
+	case q.isNew == (r == askedNever):
+		return 1
+	}
+	return 0
 }
 
 // lifetimeTraffic draws the questions of successive months. A question is asked under every endpoint.
@@ -30,58 +63,51 @@ type lifetimeTraffic struct {
 	seed                 uint64
 	monthlyQuestionCount int
 	hasDensePanel        bool
-	definition           *definition.Definition
 	reference            *referenceCohort
 	generator            *synth.Traffic
-	// recurring holds, by the drawn profile's key, the queries of each recurring question that has been asked.
-	recurring map[string][]monthlyQuery
+	queries              []monthlyQuery
+	// recurring holds, by the drawn profile's key, the estimates of each recurring question that has been asked.
+	recurring map[string]*[profile.EndpointCount]matchEstimate
 }
 
-// drawMonth returns the queries of month in the order of their first occurrence.
-func (t *lifetimeTraffic) drawMonth(month int) ([]monthlyQuery, error) {
+// drawMonth returns the queries of month in the order of their first occurrence. They are valid until the next call.
+func (t *lifetimeTraffic) drawMonth(month int) []monthlyQuery {
 	if month%monthsPerYear == 0 { // A generator keeps every first-seen profile, and slows as it exhausts them.
 		t.generator = synth.NewTraffic(t.seed<<8 + uint64(month/monthsPerYear))
 		t.generator.NamedShares, t.generator.HasDensePanel = lifetimeShares, t.hasDensePanel
 	}
-	var queries []monthlyQuery
-	startByKey := map[string]int{}
+	queries, startByKey := t.queries[:0], map[string]int{}
 	for range t.monthlyQuestionCount {
 		drawn := t.generator.DrawQuery()
 		key := drawn.Profile.Key()
 		start, isListed := startByKey[key]
 		if !isListed {
 			start, startByKey[key] = len(queries), len(queries)
-			added, err := t.listQueries(drawn, key)
-			if err != nil {
-				return nil, err
-			}
-			queries = append(queries, added...)
+			queries = t.appendQueries(queries, drawn, key)
 		}
 		for index := range profile.EndpointCount {
 			queries[start+index].count++
 		}
 	}
-	return queries, nil
+	t.queries = queries
+	return queries
 }
 
-// listQueries returns a query without a count for each endpoint of drawn.
-func (t *lifetimeTraffic) listQueries(drawn synth.Query, key string) ([]monthlyQuery, error) {
-	if queries := t.recurring[key]; queries != nil {
-		return queries, nil
+// appendQueries appends a query without a count for each endpoint of drawn, whose profile is canonical.
+func (t *lifetimeTraffic) appendQueries(queries []monthlyQuery, drawn synth.Query, key string) []monthlyQuery {
+	estimates, isKnown := t.recurring[key]
+	if !isKnown {
+		estimates = new([profile.EndpointCount]matchEstimate)
 	}
-	canonical, err := t.definition.NormalizeProfile(drawn.Profile, nil)
-	var queries []monthlyQuery
-	for _, endpoint := range profile.Endpoints {
-		p := canonical
-		p.Endpoint = endpoint
-		queries = append(queries, monthlyQuery{
-			profile: p, getNetworkMatches: sync.OnceValue(func() networkMatches { return t.reference.estimateMatches(p) }),
-		})
+	if !isKnown && drawn.Class != synth.ClassFirstSeen {
+		t.recurring[key] = estimates
 	}
-	if drawn.Class != synth.ClassFirstSeen {
-		t.recurring[key] = queries
+	for index, endpoint := range profile.Endpoints {
+		q := monthlyQuery{profile: drawn.Profile, isNew: !isKnown, reference: t.reference, estimate: &estimates[index]}
+		q.profile.Endpoint = endpoint
+		queries = append(queries, q)
 	}
-	return queries, err
+	return queries
 }
 
 // networkMatches holds the shares of all patients who match a profile, and who count toward its coarse catalog bound.

@@ -47,8 +47,8 @@ func newWithholdingNetwork(w *workload) *withholdingNetwork {
 	return n
 }
 
-// drawDemand returns the demand of a random entry.
-func (n *withholdingNetwork) drawDemand(q *query, random *rand.Rand) withholding.Demand {
+// drawDemand returns the demand of a random entry. filterCount is the result of withholding.CountFilters.
+func (n *withholdingNetwork) drawDemand(q *query, filterCount int, random *rand.Rand) withholding.Demand {
 	var samples []withholding.Sample
 	entryRegion := random.IntN(n.regionCount)
 	for index, site := range n.sites {
@@ -56,7 +56,7 @@ func (n *withholdingNetwork) drawDemand(q *query, random *rand.Rand) withholding
 			samples = append(samples, withholding.Sample{TotalBound: evidence.RoundUpToBound(site.CaseCount), CoarseBound: q.coarseBounds[index]})
 		}
 	}
-	return n.summary.StateDemand(samples, withholding.CountFilters(&q.profile))
+	return n.summary.StateDemand(samples, filterCount)
 }
 
 // withholdingGather is the result of one query, in which no paused site returns.
@@ -175,7 +175,7 @@ func (n *withholdingNetwork) scoreTraffic(sc *scenario, mayWithhold bool, option
 			sc.setFaults(faults, n.sites, random)
 			var demand withholding.Demand
 			if mayWithhold {
-				demand = n.drawDemand(getQuery(offset), random)
+				demand = n.drawDemand(getQuery(offset), withholding.CountFilters(&getQuery(offset).profile), random)
 			}
 			return n.runGather(getQuery(offset), demand, faults, nil)
 		}) {
@@ -189,7 +189,7 @@ func (n *withholdingNetwork) scoreTraffic(sc *scenario, mayWithhold bool, option
 func (n *withholdingNetwork) measureRateShifts(seed uint64) []float64 {
 	return slices.Sorted(slices.Values(slices.Concat(mapInParallel(len(n.traffic), func(index int) (shifts []float64) {
 		q := n.traffic[index]
-		result := n.runGather(q, n.drawDemand(q, newRandom(seed, "rates", index)), make([]fault, len(n.sites)), nil)
+		result := n.runGather(q, n.drawDemand(q, withholding.CountFilters(&q.profile), newRandom(seed, "rates", index)), make([]fault, len(n.sites)), nil)
 		if !slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.IsWithheld() }) {
 			return nil
 		}

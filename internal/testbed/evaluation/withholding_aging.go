@@ -77,7 +77,7 @@ func (n *withholdingNetwork) runAging(queries []*query, needPercent float64, may
 		setRandomFaults(faults, offline, offlineProbability, random)
 		var demand withholding.Demand
 		if mayWithhold {
-			demand = n.drawDemand(q, random)
+			demand = n.drawDemand(q, withholding.CountFilters(&q.profile), random)
 		}
 		result := n.runGather(q, demand, faults, budgets)
 		if progress < 1-lateShare {
