@@ -111,3 +111,18 @@ func TestHeldRequestIsChargedOnlyForThePacketThatItGets(t *testing.T) {
 		t.Errorf("spent is %d, expected %d for one packet of 5 patients", spent, 30/5)
 	}
 }
+
+// An import relies on that count to abandon a build whose hold the site would refuse.
+func TestStatusCountsTheReleasesOfTheLedger(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40, 40))
+	n.startSite()
+	for _, group := range []int{0, 0, 1} {
+		n.expectPatientCount(getGroupKey(group), 40)
+		sent := require.Value(versions.ReadSentReleases(t.Context(), n.cfg))
+		if count := n.sendCommand(control.Command{IsReadOnly: true}).ReleaseCount; count != len(sent.IDs) || count <= group {
+			t.Errorf("after group %d the status has %d releases and the ledger %d", group, count, len(sent.IDs))
+		}
+	}
+}

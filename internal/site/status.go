@@ -14,7 +14,7 @@ import (
 )
 
 func (s *site) getStatus() control.Status {
-	status := control.Status{Budget: s.getBudget(), EvidenceFormat: disclosure.FileFormat}
+	status := control.Status{Budget: s.getBudget(), EvidenceFormat: disclosure.FileFormat, ReleaseCount: s.ledger.CountReleases()}
 	status.IsAuditCurrent = status.Budget != nil && s.auditLog.GetError() == nil
 	if err := cmp.Or(s.checkReadiness(), s.view.Load().err); err != nil {
 		status.Problem = err.Error()

@@ -27,6 +27,8 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
 	IsAuditCurrent bool `json:"is_audit_current"`
+	// ReleaseCount counts the first releases in the ledger. It is 0 in the status of an earlier release.
+	ReleaseCount int `json:"release_count"`
 	// EvidenceFormat is the newest format of evidence files that the process reads. It is 0 for format 3 and earlier.
 	EvidenceFormat int `json:"evidence_format"`
 	// Freshness is set only for a read-only Command.

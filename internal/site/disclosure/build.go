@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
@@ -81,7 +82,7 @@ func Build(input BuildInput) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	return draft.BuildVersion(input.IsUnsent)
+	return draft.BuildVersion(context.Background(), input.IsUnsent)
 }
 
 // Draft is the first step of Build: an export in compact form, without its withdrawn patients.
@@ -91,6 +92,8 @@ type Draft struct {
 	stored        storedVersion
 	previousTable *cohort.Table
 	state         buildState
+	// previousSource is that of input.Previous, until TakePreviousPatients.
+	previousSource *cohort.Source
 	// successors is the argument of history.addVersion.
 	successors map[uint32]uint32
 	Identities IdentityCheck
@@ -108,13 +111,14 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		if d.state, err = input.Previous.loadBuildState(true); err != nil {
 			return nil, err
 		}
+		d.previousSource = input.Previous.getSource(d.state, input.Definition)
 		// Without the earlier names, therapies get their ids by index, as in format 2.
 		d.previousTable = input.Previous.stored.getNamedTable(input.Definition)
 	}
 	var successors map[uint64]uint64
 	if input.Previous != nil || len(d.stored.Withdrawn)+len(input.MergedIDs) > 0 {
 		matcher := newPatientMatcher(&d.stored, &input, d.previousTable)
-		matcher.checkIdentities(input.Declarations, func() *cohort.Source { return input.Previous.getSource(d.state, input.Definition) })
+		matcher.checkIdentities(input.Declarations, d.previousSource)
 		input.Courses, d.Identities = matcher.excludeWithdrawn(), matcher.check
 		successors = matcher.successors
 	}
@@ -142,11 +146,22 @@ func (d *Draft) ListPatients() iter.Seq2[uint64, []cohort.Course] {
 	return d.state.source.ListPatients()
 }
 
-// BuildVersion is the second step of Build, with isUnsent as BuildInput.IsUnsent. It can be repeated.
-func (d *Draft) BuildVersion(isUnsent func(evidence.ReleaseID, uint64) bool) (*Version, error) {
+// TakePreviousPatients returns the result of ListPatients for BuildInput.Previous, without reading its file again.
+// It returns nil for a first version, and on every further call.
+func (d *Draft) TakePreviousPatients() iter.Seq2[uint64, []cohort.Course] {
+	source := d.previousSource
+	if source == nil {
+		return nil
+	}
+	d.previousSource = nil
+	return source.ListPatients()
+}
+
+// BuildVersion is the second step of Build, with isUnsent as BuildInput.IsUnsent. It can be repeated, also after it has returned the cause of ctx.
+func (d *Draft) BuildVersion(ctx context.Context, isUnsent func(evidence.ReleaseID, uint64) bool) (*Version, error) {
 	input, stored := d.input, d.stored
 	input.IsUnsent = isUnsent
-	return finishVersion(&stored, &input, d.previousTable, d.state, d.successors)
+	return finishVersion(ctx, &stored, &input, d.previousTable, d.state, d.successors)
 }
 
 // Rebuild computes an evidence version from the courses of input.Previous, to apply
@@ -176,7 +191,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
 	stored.ChangedTerms, stored.ChangedPatientCount = state.source.FindChangedTerms(input.Definition)
-	version, err := finishVersion(stored, &input, previousTable, state, nil)
+	version, err := finishVersion(context.Background(), stored, &input, previousTable, state, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -245,7 +260,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
 // state.retired is that of input.Previous.
-func finishVersion(stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState, successors map[uint32]uint32) (*Version, error) {
+func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState, successors map[uint32]uint32) (*Version, error) {
 	if state.isArchived {
 		return nil, ErrArchived
 	}
@@ -256,7 +271,7 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 		if input.IsUnsent != nil {
 			stored.PrunedGeneration = uint16(len(stored.Numbers) - 1)
 		}
-		historyLoad.Go(func() { earlier.addVersion(input.Previous, state.retired, input.IsUnsent, successors) })
+		historyLoad.Go(func() { earlier.addVersion(ctx, input.Previous, state.retired, input.IsUnsent, successors) })
 	}
 	buildTable := cohort.Build
 	if input.IsFormat3 {
@@ -281,10 +296,15 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 		return nil, err
 	}
 	historyLoad.Wait()
+	if ctx.Err() != nil { // The history is incomplete.
+		return nil, context.Cause(ctx)
+	}
 	g := newGuard(version, input, earlier)
 	// The class level is complete before any named dimension, so that a first version's packets at that level do not depend on them.
 	for _, scope := range [...]cohort.Scope{cohort.ScopeClasses, cohort.ScopeNamed} {
-		version.decideReleases(g, scope)
+		if err := version.decideReleases(ctx, g, scope); err != nil {
+			return nil, err
+		}
 		stored.Exceptions = g.exceptions.buildTable()
 		if version.HasSections() && version.noise == nil {
 			g.decideSections(scope, cmp.Or(input.Reverted, input.Previous))

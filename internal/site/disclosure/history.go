@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"context"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -51,6 +52,10 @@ type conflict struct {
 	release *release
 }
 
+// minEagerRowCount is the size from which an import so often retires a release that addVersion computes its moments
+// while it has the rows. Matching them again for listRetired takes several times as long.
+const minEagerRowCount = 48
+
 // releasesPerBlock keeps pointers to releases stable and avoids copies on growth.
 const releasesPerBlock = 1 << 10
 
@@ -69,7 +74,7 @@ type history struct {
 	isListFull [][minDistance]bool
 	// near and overflowed are buffers of appendConflicts.
 	near, overflowed []uint32
-	// momentsOf holds, by sketch.getMomentsKey, the moments of the retired releases and of those that have been compared.
+	// momentsOf holds, by sketch.getMomentsKey, the moments of the retired and the large earlier releases, and of those that have been compared.
 	momentsOf map[uint64]moments
 	// firstRetiredGenerations holds, by patient count, the first generation of the releases that were retired before the previous version.
 	firstRetiredGenerations map[uint32]uint16
@@ -134,7 +139,8 @@ func (h *history) moveToOverflow(index uint32) bool {
 //
 // successors maps the index of a patient of version to another under which the next version has their courses. A current
 // release with such a patient is also added under those indexes, so that a changed id does not count toward minDistance.
-func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsent func(evidence.ReleaseID, uint64) bool, successors map[uint32]uint32) {
+// It ends early if ctx is done.
+func (h *history) addVersion(ctx context.Context, version *Version, retired []retiredRelease, isUnsent func(evidence.ReleaseID, uint64) bool, successors map[uint32]uint32) {
 	// A release that precedes a change of the noise variance may have been sent under an
 	// earlier id, and a site of format 2 could not detect a lost ledger file.
 	minGeneration := max(int(version.stored.NoiseGeneration), version.stored.Format2GenerationCount)
@@ -158,6 +164,7 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 		groupNumber int
 		rank        uint64
 		renumbered  *renumberedRelease
+		moments     *moments
 	}
 	for releases := range collectFromReleases(version, cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
 		var scratch Scratch
@@ -174,7 +181,11 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 					position--
 				}
 				added := release{sketch: newSketch(rows, query.GetEndpoint(), generation), query: query, splitTypeEnd: splitTypeEnd}
-				releases = slices.Insert(releases, position, rankedRelease{added, r.enumerator.GetGroupNumber(), rank, version.renumberRelease(&added.sketch, rows, successors)})
+				ranked := rankedRelease{added, r.enumerator.GetGroupNumber(), rank, version.renumberRelease(&added.sketch, rows, successors), nil}
+				if len(rows) >= minEagerRowCount {
+					ranked.moments = new(version.computeMoments(rows))
+				}
+				releases = slices.Insert(releases, position, ranked)
 			}
 			if recent.addHash(r.matched.CourseHash) && !canDrop(r.getCourseHash(), r.generation, &scratch) {
 				insertRelease(r.getRows(), r.generation, 0)
@@ -183,12 +194,18 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 			return releases
 		}
 	}) {
+		if ctx.Err() != nil {
+			return
+		}
 		for index := range releases {
 			if r := &releases[index]; h.findRelease(r.CourseHash) == nil {
 				if r.renumbered != nil { // It has the same CourseHash, and findRelease returns the last one.
 					h.addRetired(&r.renumbered.sketch, r.renumbered.moments)
 				}
 				h.addRelease(&r.sketch, r.query).splitTypeEnd = r.splitTypeEnd
+				if r.moments != nil {
+					h.momentsOf[r.getMomentsKey()] = *r.moments
+				}
 			}
 		}
 	}

@@ -130,9 +130,9 @@ func (m *patientMatcher) mergePatients(mergedIDs map[string]string) {
 	}
 }
 
-// checkIdentities sets m.check. getPrevious returns the courses of the previous version.
-func (m *patientMatcher) checkIdentities(declared Declarations, getPrevious func() *cohort.Source) {
-	removedSums, candidates := m.listRemovedSums(m.checkDeclarations(declared), getPrevious), m.listCandidates()
+// checkIdentities sets m.check. previous holds the courses of the previous version.
+func (m *patientMatcher) checkIdentities(declared Declarations, previous *cohort.Source) {
+	removedSums, candidates := m.listRemovedSums(m.checkDeclarations(declared), previous), m.listCandidates()
 	for _, patient := range slices.Concat(m.findRelatedIDs(candidates), m.findSimilarRecords(candidates, removedSums)) {
 		m.check.SimilarIndexes = append(m.check.SimilarIndexes, m.courseIndexes[patient][0])
 	}

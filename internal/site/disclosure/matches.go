@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -75,7 +76,7 @@ type matchTask struct {
 
 // decideReleases passes every query of scopes through g in the order of priority, and adds the
 // tallies of the broad ones to g.tallies. Only the decisions are sequential.
-func (v *Version) decideReleases(g *guard, scopes cohort.Scope) {
+func (v *Version) decideReleases(ctx context.Context, g *guard, scopes cohort.Scope) error {
 	var scratch Scratch
 	var record []byte
 	var tallyOffsets hashMap // keyed by the hashCourses of a matched set
@@ -98,17 +99,21 @@ func (v *Version) decideReleases(g *guard, scopes cohort.Scope) {
 		tallyOffsets.setValue(m.CourseHash, g.tallies.addRecord(m.Query.GetHash(), m.tally))
 	}
 	for scope := cohort.ScopeClasses; scope&cohort.ScopeAll != 0; scope <<= 1 {
-		if scope&scopes != 0 {
-			v.visitMatches(g, scope, decideMatch)
+		if scope&scopes != 0 && ctx.Err() == nil {
+			v.visitMatches(ctx, g, scope, decideMatch)
 		}
 	}
+	return context.Cause(ctx)
 }
 
-// visitMatches calls decideMatch for the queries of scope, in the order of priority.
-func (v *Version) visitMatches(g *guard, scope cohort.Scope, decideMatch func(*match)) {
+// visitMatches calls decideMatch for the queries of scope, in the order of priority, until ctx is done.
+func (v *Version) visitMatches(ctx context.Context, g *guard, scope cohort.Scope, decideMatch func(*match)) {
 	tasks, broadSingles := v.listMatchTasks(g, scope)
 	newWorker := func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, scope, broadSingles).runTask }
 	for batches := range parallel.MapInOrder(tasks, newWorker) {
+		if ctx.Err() != nil {
+			return
+		}
 		for _, batch := range batches {
 			g.prefetchHistory(batch.matches)
 			for _, entry := range batch.order {

@@ -71,6 +71,10 @@ type overflowIndex struct {
 	lastEntryOf hashMap
 	entries     []overflowEntry
 	keys        []uint64
+	// ends is a buffer of appendCandidates.
+	ends []uint32
+	// prefetchSum keeps the compiler from removing the loads of prefetchKeys.
+	prefetchSum uint64
 }
 
 type overflowEntry struct {
@@ -82,9 +86,17 @@ type overflowEntry struct {
 
 func (x *overflowIndex) addRelease(s *sketch, releaseIndex uint32) {
 	x.keys = s.appendKeys(x.keys[:0], selectKeyScheme(s.PatientCount))
+	x.prefetchKeys()
 	for _, key := range x.keys {
 		x.entries = append(x.entries, overflowEntry{s.Mask, releaseIndex, x.getEnd(key)})
 		x.lastEntryOf.setValue(key, uint32(len(x.entries)-1))
+	}
+}
+
+// prefetchKeys overlaps the cache misses of the lookups of x.keys.
+func (x *overflowIndex) prefetchKeys() {
+	for _, key := range x.keys {
+		x.prefetchSum += x.lastEntryOf.prefetchSlot(key)
 	}
 }
 
@@ -104,11 +116,21 @@ func (x *overflowIndex) appendCandidates(indexes []uint32, s *sketch) []uint32 {
 	for scheme := selectKeyScheme(s.PatientCount - (minDistance - 1)); scheme <= selectKeyScheme(s.PatientCount+(minDistance-1)); scheme++ {
 		x.keys = s.appendKeys(x.keys, scheme)
 	}
+	x.prefetchKeys()
+	x.ends = x.ends[:0]
 	for _, key := range x.keys {
-		for end := x.getEnd(key); end > 0; end = x.entries[end-1].previousEnd {
-			if entry := &x.entries[end-1]; areMasksNear(entry.mask, s.Mask) {
-				indexes = append(indexes, entry.releaseIndex)
-			}
+		if end := x.getEnd(key); end > 0 {
+			x.ends = append(x.ends, end)
+		}
+	}
+	// Following all chains in turn overlaps their cache misses.
+	for position := 0; position < len(x.ends); position++ { //nolint:intrange // x.ends grows.
+		entry := &x.entries[x.ends[position]-1]
+		if entry.previousEnd > 0 {
+			x.ends = append(x.ends, entry.previousEnd)
+		}
+		if areMasksNear(entry.mask, s.Mask) {
+			indexes = append(indexes, entry.releaseIndex)
 		}
 	}
 	slices.Sort(indexes)

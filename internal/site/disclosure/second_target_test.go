@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,7 @@ import (
 func buildWithSecondTargetRule(previous *Version, number uint64, courses []cohort.Course) *Version {
 	draft := require.Value(NewDraft(BuildInput{Number: number, Courses: courses, Previous: previous, Definition: testDefinition, Key: testKey}))
 	draft.state.source.ExcludesSecondTargets = true
-	return require.Value(draft.BuildVersion(nil))
+	return require.Value(draft.BuildVersion(context.Background(), nil))
 }
 
 func TestGuardCoversCoursesWithASecondTargetedVariant(t *testing.T) {
@@ -50,7 +51,7 @@ func TestStartOfTheSecondTargetRuleIsolatesNoPatient(t *testing.T) {
 	courses[0].Biomarkers = parseBiomarkers("EGFR:exon20ins", "EGFR:L858R")
 	draft := require.Value(NewDraft(BuildInput{Number: 1, Courses: courses, Definition: testDefinition, Key: testKey}))
 	draft.state.source.ExcludesSecondTargets = false
-	first := require.Value(draft.BuildVersion(nil))
+	first := require.Value(draft.BuildVersion(t.Context(), nil))
 	before, _ := first.Release(p)
 	after, _ := buildWithSecondTargetRule(first, 2, courses).Release(p)
 	if difference := before.PatientCount - after.PatientCount; before.PatientCount != 20 || difference < DefaultFloor || after.PatientCount == 0 {

@@ -58,7 +58,7 @@ func (m *patientMatcher) findSimilarRecords(candidates []uint64, removedSums map
 }
 
 // listRemovedSums returns the sums of the records that removed, which is sorted, have in previous, and those that earlier releases stored.
-func (m *patientMatcher) listRemovedSums(removed []uint64, getPrevious func() *cohort.Source) map[uint64]bool {
+func (m *patientMatcher) listRemovedSums(removed []uint64, previous *cohort.Source) map[uint64]bool {
 	sums := map[uint64]bool{}
 	for sum, patient := range m.stored.RemovedRecords {
 		if m.courseIndexes[m.stored.Aliases.Resolve(patient)] == nil {
@@ -68,7 +68,7 @@ func (m *patientMatcher) listRemovedSums(removed []uint64, getPrevious func() *c
 	if len(removed) == 0 {
 		return sums
 	}
-	for patient, courses := range getPrevious().ListPatients() {
+	for patient, courses := range previous.ListPatients() {
 		if containsSorted(removed, patient) {
 			sums[m.fingerprinter.computeFingerprint(courses).computeSum()] = true
 		}

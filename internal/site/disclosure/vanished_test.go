@@ -92,7 +92,7 @@ func importStep(t *testing.T, previous *Version, others []string, step string) (
 	case len(check.Undeclared) > 0:
 		refusal = "undeclared"
 	}
-	return require.Value(draft.BuildVersion(nil)), input.Courses, refusal
+	return require.Value(draft.BuildVersion(t.Context(), nil)), input.Courses, refusal
 }
 
 func TestImportStopsUntilAVanishedIDIsDeclared(t *testing.T) {

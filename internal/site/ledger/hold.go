@@ -5,12 +5,21 @@ package ledger
 func (l *Ledger) HoldReleases(expectedCount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.history.released)+len(l.uncommitted) != expectedCount {
+	if l.countReleasesLocked() != expectedCount {
 		return false
 	}
 	l.isHeld = true
 	return true
 }
+
+// CountReleases returns the number that HoldReleases expects.
+func (l *Ledger) CountReleases() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.countReleasesLocked()
+}
+
+func (l *Ledger) countReleasesLocked() int { return len(l.history.released) + len(l.uncommitted) }
 
 // ResumeReleases undoes HoldReleases. It charges no waiting packet, since its evidence version may have been replaced.
 func (l *Ledger) ResumeReleases() {

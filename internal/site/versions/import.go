@@ -186,7 +186,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	input.Declarations = disclosure.Declarations{DeletedIDs: export.DeletedPatientIDs, UncountedIDs: export.UncountedPatientIDs, AreRemovalsConfirmed: options.ConfirmRemovals}
 	var sent *SentReleases
 	if statusErr == nil && status.Problem == "" && hasOneDefinition {
-		sent = pruneHistory(ctx, versions.cfg, &input)
+		sent = readPrunableReleases(ctx, versions.cfg, previous)
 	}
 	networkVersion := config.GetNetworkVersion()
 	draft, err := runUntilCancelled(ctx, func() (*disclosure.Draft, error) { return disclosure.NewDraft(input) })
@@ -199,10 +199,11 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	respelledIndex, refreshErr := draft.FindRespelledID(input.Courses), versions.checkRefresh(&head, export.ColumnUsage, &input, draft, options, report)
 	input.Courses, export.Courses = nil, nil
 	defer lowerGCPercent()()
-	runGuard := func(isUnsent func(evidence.ReleaseID, uint64) bool) (*disclosure.Version, error) {
-		return runUntilCancelled(ctx, func() (*disclosure.Version, error) { return draft.BuildVersion(isUnsent) })
+	version, err := runGuard(ctx, draft, sent)
+	if errors.Is(err, errNewRelease) {
+		sent = nil
+		version, err = runGuard(ctx, draft, nil)
 	}
-	version, err := runGuard(input.IsUnsent)
 	if err != nil {
 		return nil, err
 	}
@@ -239,7 +240,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		if hold != nil {
 			defer hold.Close()
 			head.Pruned = name
-		} else if version, err = runGuard(nil); err != nil {
+		} else if version, err = runGuard(ctx, draft, nil); err != nil {
 			return nil, err
 		} else { // The site may have preloaded the pruned version under the first name.
 			name = newImportName(name.Number)
@@ -276,7 +277,7 @@ func newImportName(number uint64) control.VersionName {
 // stageAndHold writes the file of pruned and lets the site preload it, so that the hold that follows covers only the head and
 // the registration. If the site refuses the hold, stageAndHold leaves no file and returns only nil values.
 func (v *Store) stageAndHold(ctx context.Context, pruned *disclosure.Version, name control.VersionName, sent *SentReleases) (stored *disclosure.Version, hold io.Closer, err error) {
-	if sent.isOutdated(v.cfg) {
+	if sent.isOutdated(ctx) {
 		return nil, nil, nil
 	}
 	if stored, err = v.writeVersion(pruned); err != nil {
@@ -308,18 +309,28 @@ func runUntilCancelled[Result any](ctx context.Context, build func() (*Result, e
 	}
 }
 
-// pruneHistory sets input.IsUnsent if the running site can prove which packets it has sent, and otherwise
-// returns nil. The site keeps sending new packets during the build, so the resulting version is valid
-// only if HoldReleases then succeeds.
-func pruneHistory(ctx context.Context, cfg *config.Site, input *disclosure.BuildInput) *SentReleases {
-	if input.Previous == nil {
+// runGuard builds the version of draft. Unless sent is nil, it drops the other releases from the guard's history. The site keeps
+// sending new packets meanwhile, so that version is valid only if HoldReleases then succeeds. It returns errNewRelease as soon as that cannot.
+func runGuard(ctx context.Context, draft *disclosure.Draft, sent *SentReleases) (*disclosure.Version, error) {
+	buildCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var isUnsent func(evidence.ReleaseID, uint64) bool
+	if sent != nil {
+		isUnsent = sent.IsUnsent
+		go func() { cancel(sent.waitForNewRelease(buildCtx)) }()
+	}
+	return runUntilCancelled(ctx, func() (*disclosure.Version, error) { return draft.BuildVersion(buildCtx, isUnsent) })
+}
+
+// readPrunableReleases returns nil unless the running site can prove which packets of previous it has sent.
+func readPrunableReleases(ctx context.Context, cfg *config.Site, previous *disclosure.Version) *SentReleases {
+	if previous == nil {
 		return nil
 	}
 	sent, err := ReadSentReleases(ctx, cfg)
-	if err != nil || sent.CompleteSince > input.Previous.Number() {
+	if err != nil || sent.CompleteSince > previous.Number() {
 		return nil
 	}
-	input.IsUnsent = sent.IsUnsent
 	return sent
 }
 

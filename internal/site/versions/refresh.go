@@ -11,14 +11,8 @@ import (
 
 // checkRefresh compares next, which was built from input, with the version that it replaces. It sets
 // the import time and usage in head, notes old data in report, and returns the implausible differences that options does not confirm.
-func (v *Store) checkRefresh(head *Head, usage importer.ColumnUsage, input *disclosure.BuildInput, next *disclosure.Draft, options *ImportOptions, report *ImportReport) (err error) {
-	var previousPatients refresh.Patients
-	if input.Previous != nil {
-		if previousPatients, err = input.Previous.ListPatients(v.definition); err != nil {
-			return err
-		}
-	}
-	comparison := refresh.Compare(v.definition, previousPatients, next.ListPatients())
+func (v *Store) checkRefresh(head *Head, usage importer.ColumnUsage, input *disclosure.BuildInput, next *disclosure.Draft, options *ImportOptions, report *ImportReport) error {
+	comparison := refresh.Compare(v.definition, next.TakePreviousPatients(), next.ListPatients())
 	comparison.CompareColumns(head.ColumnUsage, usage)
 	head.ColumnUsage = usage
 	var isNew bool

@@ -18,12 +18,18 @@ import (
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
+// releasePollInterval is how often an import that prunes the guard's history asks the site for its release count.
+const releasePollInterval = time.Second
+
+var errNewRelease = errors.New("the site has released a packet since its ledger was read")
+
 // SentReleases is what a running site can prove about the packets that it has sent.
 type SentReleases struct {
 	IDs map[[16]byte]struct{}
 	// CompleteSince is an evidence version such that IDs holds every packet that was sent while it or a
 	// later one was served. It exceeds the newest version on disk if there is none.
 	CompleteSince uint64
+	cfg           *config.Site
 }
 
 // IsUnsent is a disclosure.BuildInput.IsUnsent.
@@ -42,7 +48,7 @@ func ReadSentReleases(ctx context.Context, cfg *config.Site) (*SentReleases, err
 	if !status.IsAuditCurrent {
 		return nil, fmt.Errorf("the site's disk may be old: %s", status.Problem)
 	}
-	sent := &SentReleases{IDs: map[[16]byte]struct{}{}}
+	sent := &SentReleases{IDs: map[[16]byte]struct{}{}, cfg: cfg}
 	index, err := ledger.ReadIndex(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), func(id [16]byte) { sent.IDs[id] = struct{}{} })
 	if err != nil {
 		return nil, err
@@ -72,15 +78,25 @@ func ReadSentReleases(ctx context.Context, cfg *config.Site) (*SentReleases, err
 	return sent, err
 }
 
-// isOutdated reports whether the ledger already has a release outside r.IDs, so that HoldReleases would fail.
-func (r *SentReleases) isOutdated(cfg *config.Site) (hasNewRelease bool) {
-	// After a read error HoldReleases decides alone.
-	_, _ = ledger.ReadIndex(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), func(id [16]byte) {
-		if _, isListed := r.IDs[id]; !isListed {
-			hasNewRelease = true
+// isOutdated reports whether the site already has a release outside r.IDs, so that HoldReleases would fail.
+func (r *SentReleases) isOutdated(ctx context.Context) bool {
+	// After an error HoldReleases decides alone.
+	status, err := control.SendCommand(ctx, r.cfg, control.Command{IsReadOnly: true})
+	return err == nil && status.ReleaseCount > len(r.IDs)
+}
+
+// waitForNewRelease returns errNewRelease once isOutdated holds, or the error of ctx.
+func (r *SentReleases) waitForNewRelease(ctx context.Context) error {
+	for ticks := time.Tick(releasePollInterval); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticks:
 		}
-	})
-	return hasNewRelease
+		if r.isOutdated(ctx) {
+			return errNewRelease
+		}
+	}
 }
 
 // HoldReleases makes the site send no packet outside r.IDs until the caller has closed the result
