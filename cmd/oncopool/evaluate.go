@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 	"tolvera.example/oncopool/internal/testbed/evaluation"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -63,6 +64,7 @@ func runEvaluation(command *cobra.Command, options evaluation.Options, reference
 		options.Reference = os.DirFS(referenceDirectory)
 	}
 	options.OnProgress = func(step string) { command.PrintErrln(step) }
+	go hugepages.AdviseHeap(command.Context())
 	report, err := evaluation.Run(options)
 	if err != nil {
 		return err
