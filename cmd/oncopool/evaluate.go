@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 	"tolvera.example/oncopool/internal/testbed/evaluation"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -64,7 +63,6 @@ func runEvaluation(command *cobra.Command, options evaluation.Options, reference
 		options.Reference = os.DirFS(referenceDirectory)
 	}
 	options.OnProgress = func(step string) { command.PrintErrln(step) }
-	go hugepages.AdviseHeap(command.Context())
 	report, err := evaluation.Run(options)
 	if err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -62,7 +61,6 @@ func init() {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
 		}
-		go hugepages.AdviseHeap(command.Context())
 		report, err := versions.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()
 		switch {

@@ -13,7 +13,6 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/bulkdata"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/unattended"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -54,7 +53,6 @@ func init() {
 			return err
 		}
 		options.Reader.OnProgress = func(int64, int64) error { return command.Context().Err() }
-		go hugepages.AdviseHeap(command.Context())
 		report, err := unattended.RefreshSite(command.Context(), settings, refreshPath, definition, options)
 		if *isJSON {
 			err = errors.Join(err, json.NewEncoder(output).Encode(report))

@@ -2,11 +2,6 @@
 
 package hugepages
 
-import "context"
-
-// AdviseHeap has an effect only on Linux.
-func AdviseHeap(context.Context) {}
-
 // CollapseHeap has an effect only on Linux.
 func CollapseHeap() {}
 

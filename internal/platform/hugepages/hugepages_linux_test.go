@@ -6,12 +6,8 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"strconv"
-	"strings"
 	"testing"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -27,23 +23,6 @@ func TestGrowHeapLeavesResidentFreeMemory(t *testing.T) {
 	if metrics.Read(samples); samples[0].Value.Uint64() < liveBytes/2 {
 		t.Errorf("%d free bytes are resident, expected at least %d", samples[0].Value.Uint64(), liveBytes/2)
 	}
-	runtime.KeepAlive(live)
-}
-
-func TestAdviseHeapCoversLaterAllocations(t *testing.T) {
-	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
-		t.Skipf("the kernel has no transparent huge pages: %v", err)
-	}
-	go AdviseHeap(t.Context())
-	live := make([]byte, 2*arenaBytes)
-	address := uint64(uintptr(unsafe.Pointer(&live[len(live)-1])))
-	mapping := regexp.MustCompile(`(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?^VmFlags:([^\n]*)`)
-	require.WaitUntil(t, time.Minute, "the allocation's mapping has the flag of MADV_HUGEPAGE", func() bool {
-		return slices.ContainsFunc(mapping.FindAllStringSubmatch(string(require.Value(os.ReadFile("/proc/self/smaps"))), -1), func(match []string) bool {
-			start, end := require.Value(strconv.ParseUint(match[1], 16, 64)), require.Value(strconv.ParseUint(match[2], 16, 64))
-			return start <= address && address < end && strings.Contains(match[3], " hg")
-		})
-	})
 	runtime.KeepAlive(live)
 }
 
