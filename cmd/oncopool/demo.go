@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "demo", Short: "Start a small synthetic network and answer for three patients", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "demo", Short: "Start a small synthetic network and answer for four patients", Args: cobra.NoArgs}
 	shouldExit := command.Flags().Bool("exit", false, "stop after the answers instead of serving")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := os.MkdirTemp("", "oncopool-demo-")

@@ -14,7 +14,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
-// NewOptions returns a cluster that starts in a few seconds on two cores. A clear lead needs 10 sites.
+// NewOptions returns a cluster whose imports take about a minute of CPU time. A clear lead needs 10 sites,
+// and with a third of the patients the regimens of the last step are not separated.
 func NewOptions() localcluster.Options {
 	options := localcluster.NewOptions()
 	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 12, 2, 60_000, 3
