@@ -124,7 +124,7 @@ func (x *overflowIndex) appendCandidates(indexes []uint32, s *sketch) []uint32 {
 		}
 	}
 	// Following all chains in turn overlaps their cache misses.
-	for position := 0; position < len(x.ends); position++ { //nolint:intrange // x.ends grows.
+	for position := 0; position < len(x.ends); position++ { // x.ends grows.
 		entry := &x.entries[x.ends[position]-1]
 		if entry.previousEnd > 0 {
 			x.ends = append(x.ends, entry.previousEnd)
