@@ -150,9 +150,12 @@ func describeSaved(first, further *answer.Record) (client.FollowUp, error) {
 		State: client.FollowUpUnchanged, FirstQueryID: first.Inputs.QueryID, QueryID: further.Inputs.QueryID,
 		Message: "Missing sites have returned, and the suggestion is the same.",
 	}
-	if isChanged(first, further) {
+	switch {
+	case isChanged(first, further):
 		state.State, state.Message = client.FollowUpChanged, "Missing sites have returned, and the result has changed."
-	} else if len(further.Decision.Ranking) == 0 {
+	case further.Decision.HasFigures() && !first.Decision.HasFigures():
+		state.Message = "Missing sites have returned. No therapy is suggested, but the further answer now has figures."
+	case len(further.Decision.Ranking) == 0:
 		state.Message = "Missing sites have returned, but still no therapy is suggested."
 	}
 	decoded, err := (&client.Response{Body: further.AnswerJSON()}).DecodeAnswer()

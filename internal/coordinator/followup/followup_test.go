@@ -43,6 +43,19 @@ func TestReturnOfTheHolderSavesOneLinkedAnswer(t *testing.T) {
 	})
 }
 
+func TestUnchangedEscalationSaysThatItNowHasFigures(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		for index := range n.sites {
+			n.runLocked(func() { n.sites[index].isTied = true })
+		}
+		n.submitQuery("q", true)
+		n.setAbsence(evidence.ReasonNone, 0)
+		if state := n.expectStateAfterAMinute("q", client.FollowUpUnchanged); !strings.Contains(state.Message, "now has figures") {
+			t.Errorf("the message is %q", state.Message)
+		}
+	})
+}
+
 func TestOnlyARequestedAndUsefulFollowUpIsPending(t *testing.T) {
 	runNetwork(t, 1, func(_ *testing.T, n *network) {
 		n.submitQuery("unrequested", false)

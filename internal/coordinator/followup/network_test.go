@@ -46,6 +46,8 @@ type fakeSite struct {
 	patientCount int32
 	// absence is ReasonNone for a site that replies. The status shows only ReasonOffline and ReasonPaused.
 	absence evidence.Reason
+	// isTied gives the taxane the response rate of platinum.
+	isTied bool
 }
 
 func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
@@ -65,6 +67,9 @@ func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
 		result.State, result.Packet = evidence.Included, evidence.Packet{
 			EvidenceVersion: 1, PatientCount: s.patientCount,
 			Responders: append([]int32{3 * eighth, eighth}, others...), NonResponders: append([]int32{eighth, 3 * eighth}, others...),
+		}
+		if s.isTied {
+			result.Packet.Responders[1], result.Packet.NonResponders[1] = 3*eighth, eighth
 		}
 	}
 	return result
