@@ -14,7 +14,7 @@
 // # Hedges
 //
 // A query asks for "100 Continue" at once and every [HeartbeatInterval]. It also goes to another coordinator if the
-// first takes 100 ms (longer on a slow link), a later one is overdue, or 1.2 s pass. Behind a proxy that drops those
+// first takes 100 ms (longer on a slow link), a later one is overdue, or 0.7 s pass after [HeartbeatReady]. Behind a proxy that drops those
 // responses, the delay is the measured latency plus a margin, and [DefaultHedgeDelay] at first.
 // After [HeartbeatOverloaded], only a silence of [DefaultHedgeDelay] causes a hedge. A hedge is also postponed while the
 // coordinator completes other queries of the client, but after [HeartbeatReady] it starts within 0.7 s.

@@ -16,7 +16,7 @@ Ten coordinators are entries, and the others forward whole requests to them. [Th
 | Who dials? | The entry. The others then learn who is an entry from their connections, and the election needs no message of its own. | The others: the same number of connections, but an entry would have to be asked to become one. |
 | On which connection? | A second one. | That of the gathers: its writes are paced by up to 60 ms, and a gather would wait behind an answer. |
 | Who is an entry? | The ten running coordinators of the best rank. The store nodes' regions rank first. | Hash alone: by calculation, ten entries miss one of five groups of regions in about half of all networks. Each coordinator alone after a loss: that is the full mesh, just when the network is in trouble. |
-| How does a network switch? | It upgrades as a full mesh, and the tier starts with network version 4. | Keeping 450 lines of forwarders for the upgrade. |
+| How does a network switch? | It upgrades as a full mesh, and the tier starts with network version 4. | Keeping 450 lines of forwarders for the upgrade. [A part of them](upgrade-with-forwarders.md) returned later. |
 
 **A 503 must stay final.** After it, a 404 promises that the query will not be saved. A paused entry could read a request from its socket later.
 So a request carries its start on the entry's own clock, which the entry's status messages reveal, and a coordinator reports a failure only once no attempt can be running.

@@ -71,6 +71,32 @@ When that coordinator then failed, it had not yet observed the site for 1 s, and
 | also, every hedge starts within 0.7 s (not kept) | 0 of 8, but a rising latency hedged 35 of 200 queries |
 | also, a hedge starts within 0.7 s only after the heartbeat `ready` | 0 of 8 |
 
+The half-second rule was unsound, and is gone. In the simulation, a site paused or restarted for 0.9 s, and the path to the entry's region failed meanwhile.
+That saved an escalation in 11 of 16 runs. Five had a cut before 0.7 s, because a relay counts as responding for up to 0.6 s after its last response, and an idle one for longer.
+
+| change | gain by itself |
+|---|---|
+| An observation ends with the observer's last response, and the entry probes that relay so that a response arrives at 1 s. | 0 of 16 escalations. |
+| The witnesses probe the relays of an awaited site while those still respond. | Their timeout no longer follows the entry's. Without it, a hedge failed whenever the last coordinator fell silent at about 1.6 s: 6 of 160 runs, against 0. |
+
+Twelve faults in steps on real processes, at 200 queries/s, then failed no call.
+
+## Four findings of the fault checks
+
+Each was first reproduced in the simulation, with 24 sites at 30 queries/s.
+
+| finding | cause | change | failed queries |
+|---|---|---|---|
+| A cut-off region leaves queries without bounds. | On one path a region's second relay gets no requests, so its latency estimate stayed at that of its slow start. The first round waited for it until the deadline, and only then asked for bounds. | A relay that responds to nothing is overdue after at most 1 s. | 9 of 138, then 0 |
+| A region returns after 2 s. | Its recovering relays made a failed site unknown again. The simulation had not modelled their recovery. | A recovery does not explain a failure that a running relay has observed. | 49 of 544, then 0 |
+| An entry loses only the store. | It kept sending statuses, so its requests stayed until it gave up. | It reports that after 0.5 s, and a healthy entry gets the requests too. | 35 of 118, then 0 |
+| All entries fail at once. | An idle entry sends a status every 1.5 s, so its successor missed it only after 2.1 s. | The ten successors get one every 0.25 s, which is 400 messages a second. | 17 of 1,994, then 0 |
+
+The first guess for the bounds was the check for a backlog in `requestBounds`. The first scenario passed, because a steady delay gives a timeout below the deadline; the variation after the delay ends is what raises it.
+That the recorded run had this cause is an inference from the same message, the same 3 s and the restart of that region 29 s earlier.
+
+Both coordinators of a region and one of its backup region still give 503 for 2 s. Its sites are then healthy and have no route, so that is the intended refusal. Avoiding it takes a fourth stream from every site.
+
 ## At the peak: not shown
 
 400 sites of up to 5,000 patients ran under the benchmark's conditions on **16** cores of a shared machine. A region was paused for 7 s, then a region with its backup region,

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +91,7 @@ func (s *services) checkReady() error {
 	if !s.mesh.HasRelayLinks() || s.mesh.CheckEntries() == nil {
 		checkEntry = s.entry.CheckForwarding
 	}
-	if err := cmp.Or(checkEntry(), s.mesh.CheckUpgrade()); err != nil {
+	if err := checkEntry(); err != nil {
 		return err
 	}
 	if !s.hasCatalogs() {

@@ -8,7 +8,6 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // Progress is the result of Advance. Exactly one field is set.
@@ -37,7 +36,7 @@ type survey struct {
 	hasBacklog bool
 	// canChange is set if a site can still reply, and expectsStatus if a relay may still report a timeout.
 	canChange, expectsStatus bool
-	// expectsWitness is set if a report of the witnesses may still show that a site has failed.
+	// expectsWitness is set if a probe or a report of the witnesses may still show that a site has failed.
 	expectsWitness bool
 	// shedSite is the name of a site that counts as shed, or empty.
 	shedSite string
@@ -85,7 +84,7 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 		delete(m.queries, q.id)
 	} else if q.getOverdueTime() <= now && now < q.getDeadline() {
 		m.rerouteSites(q, now)
-		m.probeRelays(q, now)
+		m.watchRelays(q, now)
 		progress.WakeAt = min(progress.WakeAt, q.getDeadline())
 	}
 	return progress
@@ -118,7 +117,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		if isEverySiteShed || isExpired && m.mayIsolationHide(site, now) || !m.isSiteLate(q, index, state, paths, now) {
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
-			sites.expectsWitness = sites.expectsWitness || state == siteUnknown
+			sites.expectsWitness = sites.expectsWitness || state != siteOnline
 		}
 		q.setMissing(index, reason)
 		sites.unresolvedCount++
@@ -145,89 +144,6 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt time.Duration) bool {
 	lastFaultAt := max(m.isolatedAt, storeReturnedAt, m.overloadEndsAt)
 	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt
-}
-
-// minHomeObservation is how long a relay of a site's region must have missed the site, if that relay then fails too.
-// The witnesses may need the rest of a hedged query's time to confirm the relay's failure.
-const minHomeObservation = gather.MinSiteTimeout / 2
-
-// siteFailure is a query's memory of a site that was siteFailed during it.
-type siteFailure uint8
-
-const (
-	failureNone siteFailure = iota
-	// failureUntilReturn: the site lacked a stream in a running region. If it attaches, a retry would reach it.
-	failureUntilReturn
-	// failureFinal: the site was unresponsive, or its region was down. Both return to each entry at another time.
-	failureFinal
-)
-
-// updateFailure returns the next siteFailure of a site of q.
-func (m *Machine) updateFailure(q *Query, siteIndex int, state siteState, now time.Duration) siteFailure {
-	site, failure := q.routes.streams[siteIndex], q.sites[siteIndex].failure
-	failedDuration := now - max(site.workedAt, q.startedAt)
-	switch {
-	case state == siteOnline && failure != failureFinal:
-		return failureNone
-	case state < siteFailed, failedDuration < minHomeObservation:
-		return failure
-	case len(site.relays) == 0 && m.isRegionResponding(site.region, now):
-		return max(failure, failureUntilReturn)
-	case failedDuration < gather.MinSiteTimeout:
-		return failure
-	}
-	return failureFinal
-}
-
-// isSiteLate reports whether the site itself is the reason that q lacks its reply.
-func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
-	site := q.routes.streams[siteIndex]
-	switch {
-	case state >= siteFailed && len(site.relays) == 0, q.sites[siteIndex].failure != failureNone && !paths.isShed:
-		return true
-	case paths.hasTimedOut:
-		return m.isTimeoutConclusive(q, siteIndex, state, now)
-	}
-	return paths.isPending && state != siteUnknown && now < q.getDeadline()
-}
-
-// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout or missed it until the
-// relay's own silence, or they are known to have no stream. The stream to the backup region crosses the path that may have delayed their reports.
-func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, now time.Duration) bool {
-	site := q.routes.streams[siteIndex]
-	for sent, status := range q.listRequests(siteIndex) {
-		if sent.relay.Region == site.region && (status == wire.ItemTimeout || sent.wasLateUntilSilence(status, now)) {
-			return true
-		}
-	}
-	home := m.collectVerdicts(m.regions[site.region].home, site, now)
-	isRegionKnown := home.hasFailure || !home.hasDoubt
-	return isRegionKnown && state != siteUnknown && !m.hasHomeStream(site, now)
-}
-
-// wasLateUntilSilence reports whether the relay lacked the reply of a site with status for minHomeObservation, and then stopped responding.
-func (r *request) wasLateUntilSilence(status wire.ItemKind, now time.Duration) bool {
-	isLate := status == wire.ItemLate || status == wire.ItemSuspected
-	return isLate && r.relay.respondedAt-r.sentAt >= minHomeObservation && !r.relay.isResponding(now)
-}
-
-// probeRelays sends an empty request to each idle relay of the sites that q waits for. Only an unanswered request
-// shows that a relay has failed since its last response.
-func (m *Machine) probeRelays(q *Query, now time.Duration) {
-	if !q.isWaiting {
-		return
-	}
-	for index, site := range q.routes.streams {
-		if q.sites[index].replyNumber != 0 || q.sites[index].reason == evidence.ReasonOffline {
-			continue
-		}
-		for _, relay := range site.workingRelays {
-			if relay.unansweredSince == 0 && now-max(relay.respondedAt, q.startedAt) >= responseTimeout {
-				q.requests = append(q.requests, request{plan: &plan{relay: relay, slot: wire.SlotSingleUse}, mode: wire.ModeBounds})
-				m.sendRequest(q, len(q.requests)-1, now)
-			}
-		}
-	}
 }
 
 // setMissing touches the gather's large site entry only if the reason has changed.

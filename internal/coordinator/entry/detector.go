@@ -57,6 +57,9 @@ type peerTracker struct {
 	name string
 	// conn is nil without a connection.
 	conn *RelayConn
+	// watchedUntil is in the future while a query waits for a site of its region. The witnesses then probe it
+	// although it responds, so that their timeout runs beside the entry's and not after it.
+	watchedUntil time.Duration
 }
 
 // regionTracker lists the coordinators to which the sites of a region attach.
@@ -106,7 +109,7 @@ func (d *detector) getPeerState(peer *peerTracker, now time.Duration) peerState 
 }
 
 func (d *detector) getRelayState(relay *RelayConn, now time.Duration) peerState {
-	return d.getPeerState(&peerTracker{relay.Name, relay}, now)
+	return d.getPeerState(&peerTracker{name: relay.Name, conn: relay}, now)
 }
 
 func (d *detector) isRegionResponding(region string, now time.Duration) bool {
@@ -167,12 +170,17 @@ func (m *Machine) updatePeerConn(name string) {
 // it asks the witnesses about names, which may be empty, and passes their reports to AddWitnessReport.
 func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string, shouldAsk bool) {
 	m.trackRoster(sites, now)
+	respondingCount := 0
 	for _, peer := range m.peers {
-		if m.getPeerState(peer, now) != peerResponding {
+		isResponding := m.getPeerState(peer, now) == peerResponding
+		if isResponding {
+			respondingCount++
+		}
+		if !isResponding || now < peer.watchedUntil {
 			names = append(names, peer.name)
 		}
 	}
-	m.updateEntryState(len(m.peers)-len(names), now)
+	m.updateEntryState(respondingCount, now)
 	m.updateSites(now)
 	// A partition that separates no coordinators shows only in the silence of the store.
 	shouldAsk = len(names) > 0 || m.isolationCause != nil || m.hasSlowQuery(now)

@@ -121,7 +121,13 @@ func (r *RelayConn) getRoundTrip() time.Duration {
 
 // isResponsive is true also for a relay with a backlog, whose sites another relay would only load further.
 func (r *RelayConn) isResponsive(now time.Duration) bool {
-	return r.isReachable() && (r.unansweredSince == 0 || now-r.unansweredSince < r.getTimeout())
+	return r.isReachable() && !r.isOverdue(r.getSilenceTimeout(), now)
+}
+
+// getSilenceTimeout limits getTimeout for a relay that responds to no query at all. A backlog does not explain that,
+// and the estimate of a relay that is seldom asked can date from its start.
+func (r *RelayConn) getSilenceTimeout() time.Duration {
+	return min(r.getTimeout(), gather.MinSiteTimeout)
 }
 
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.

@@ -70,6 +70,15 @@ func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
 	return false
 }
 
+// getDueTime returns when the first response to r is overdue.
+func (r *request) getDueTime() time.Duration {
+	dueAt := r.sentAt + r.relay.getTimeout()
+	if silentSince := r.relay.unansweredSince; silentSince != 0 {
+		return min(dueAt, max(silentSince, r.sentAt)+r.relay.getSilenceTimeout())
+	}
+	return dueAt
+}
+
 func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSummary) {
 	for sent, status := range q.listRequests(siteIndex) {
 		summary.isShed = summary.isShed || status == wire.ItemShed
@@ -82,7 +91,7 @@ func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSu
 		summary.isPending = summary.isPending || status == wire.ItemLate || status == wire.ItemSuspected
 		summary.isSuspected = summary.isSuspected || status == wire.ItemSuspected
 		if status == wire.ItemNone {
-			summary.overdueAt = max(summary.overdueAt, sent.sentAt+sent.relay.getTimeout())
+			summary.overdueAt = max(summary.overdueAt, sent.getDueTime())
 		}
 	}
 	return summary
@@ -195,7 +204,7 @@ func (m *Machine) requestBounds(q *Query, now time.Duration) (lacksBound bool) {
 	for _, plan := range plans {
 		q.requests = append(q.requests, request{plan: plan, mode: wire.ModeBounds})
 		m.sendRequest(q, len(q.requests)-1, now)
-		q.nextBoundRequestAt = max(q.nextBoundRequestAt, now+plan.relay.getTimeout())
+		q.nextBoundRequestAt = max(q.nextBoundRequestAt, now+plan.relay.getSilenceTimeout())
 	}
 	q.boundRequestCount += min(len(plans), 1)
 	return lacksBound || len(plans) > 0

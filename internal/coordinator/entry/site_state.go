@@ -31,7 +31,7 @@ const (
 	// attach. It counts as shed.
 	siteUnknown
 	// siteFailed: each relay that could serve the site is down, lacks its stream or reports it unresponsive.
-	// Queries await it, and count it as late after gather.MinSiteTimeout.
+	// Queries await it, and count it as late once they have observed that for gather.MinSiteTimeout.
 	siteFailed
 	// siteOffline: the site was failed for offlineDelay, without a stream or in an outage. No query awaits it. It stays
 	// offline until it is online, or unknown for maxRecoveryTime, so a returning region is as available as a dead one.
@@ -47,6 +47,8 @@ type siteTracker struct {
 	incarnation uint64
 	// workedAt is the latest time at which a stream that is now closed, unresponsive or at a down relay still worked.
 	workedAt time.Duration
+	// isFailureObserved is set once a running relay has confirmed a failure, until the site has a working stream again.
+	isFailureObserved bool
 	// recoveredAt is the start of the latest query whose reply the entry saw in the state entryRecovering.
 	recoveredAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it.
@@ -84,7 +86,7 @@ func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, now tim
 		if !relay.presence.HasWorkingStream(name) {
 			continue
 		}
-		site.workingRelays = append(site.workingRelays, relay)
+		site.workingRelays, site.isFailureObserved = append(site.workingRelays, relay), false
 		isNewStream := relay.presence.IsRecovering
 		if previous != nil {
 			isNewStream = !previous.HasWorkingStream(name)
@@ -148,6 +150,7 @@ func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 	home := d.collectVerdicts(region.home, site, now)
 	switch {
 	case home.hasFailure:
+		site.isFailureObserved = true
 		return siteFailed
 	case home.hasDoubt:
 		// The stream to the backup region may cross the path that separates the entry from the site's region.
@@ -156,6 +159,7 @@ func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 	// A site has one stream to its backup region, and dials every coordinator there once its other streams have closed.
 	backup := d.collectVerdicts(region.backup, site, now)
 	if isAnyVerdictEnough := !home.hasConn; !backup.hasDoubt || backup.hasFailure && isAnyVerdictEnough {
+		site.isFailureObserved = site.isFailureObserved || backup.hasFailure
 		return siteFailed
 	}
 	return siteUnknown
@@ -167,6 +171,12 @@ type regionVerdicts struct {
 	hasFailure, hasDoubt bool
 	// hasConn is set if the connection to one of them is still open.
 	hasConn bool
+	// confirmedAt is the time of the last response of those that confirm the failure.
+	confirmedAt time.Duration
+}
+
+func (v *regionVerdicts) addFailure(observer *RelayConn) {
+	v.hasFailure, v.confirmedAt = true, max(v.confirmedAt, observer.respondedAt)
 }
 
 func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now time.Duration) (verdicts regionVerdicts) {
@@ -175,11 +185,11 @@ func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now 
 		switch state := d.getPeerState(peer, now); {
 		case state == peerDown:
 		case slices.Contains(site.relays, peer.conn): // Its last presence lists the site as unresponsive.
-			verdicts.hasFailure = true
+			verdicts.addFailure(peer.conn)
 		case state == peerUnreachable, peer.conn.isAwaitingSite(site):
 			verdicts.hasDoubt = true
 		default:
-			verdicts.hasFailure = true
+			verdicts.addFailure(peer.conn)
 		}
 	}
 	return verdicts
@@ -187,9 +197,10 @@ func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now 
 
 // isAwaitingSite reports whether site, which has no stream to the relay, has had no time to attach. Either the relay
 // is recovering, or the site's streams all worked until their relays went down, and are still open.
+// A relay's recovery does not explain a failure that a running relay has observed.
 func (r *RelayConn) isAwaitingSite(site *siteTracker) bool {
 	isMoving := len(site.relays) > 0 && len(site.workingRelays) == len(site.relays)
-	return isMoving || r.presence.IsRecovering && !slices.Contains(r.presence.LostSites, site.name)
+	return isMoving || r.presence.IsRecovering && !site.isFailureObserved && !slices.Contains(r.presence.LostSites, site.name)
 }
 
 // updateSite returns the state of site, and makes it offline if it has lacked a stream for offlineDelay.
@@ -199,6 +210,7 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 	case state == siteOnline:
 		site.offlineUntil = min(site.offlineUntil, now+stalePresenceTime)
 	case d.getEntryState(now) == entryIsolated:
+		site.isFailureObserved = false
 	case state == siteUnknown:
 		// A recovering relay cannot show that a site has failed, but it does show that the site is not back.
 		if now < site.offlineUntil && len(site.workingRelays) == 0 && d.isRegionResponding(site.region, now) {

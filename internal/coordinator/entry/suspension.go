@@ -14,7 +14,7 @@ var errSuspended = errors.New("this coordinator is not an entry")
 func (m *Machine) Suspend(now time.Duration) {
 	m.isolationCause, m.isolatedSince, m.isolatedAt, m.suspendedAt, m.askingSince = errSuspended, now, now, now, 0
 	for _, site := range m.sitesByName {
-		site.workedAt, site.offlineUntil = now, 0
+		site.workedAt, site.offlineUntil, site.isFailureObserved = now, 0, false
 	}
 }
 
@@ -23,17 +23,18 @@ func (m *Machine) SetEntryCount(entryCount int) {
 	m.entryCount, m.loadedEntryCount = entryCount, float64(entryCount)
 }
 
-// GetHealth returns what other coordinators need to choose an entry.
-func (m *Machine) GetHealth(now time.Duration) mesh.Health {
+// GetHealth returns what other coordinators need to choose an entry. storeDelay is the age of the oldest unanswered read of the store.
+func (m *Machine) GetHealth(storeDelay, now time.Duration) mesh.Health {
 	return mesh.Health{
 		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now),
-		IsRecovering: now < m.suspendedAt+offlineDelay || m.getEntryState(now) != entryConnected,
+		IsRecovering: now < m.suspendedAt+offlineDelay || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay,
 	}
 }
 
 // GetHealth is Machine.GetHealth with the readiness of the whole entry.
 func (e *Entry) GetHealth() mesh.Health {
-	health := callMachine(e, e.machine.GetHealth)
+	storeDelay := e.Mirror.GetStoreDelay()
+	health := callMachine(e, func(now time.Duration) mesh.Health { return e.machine.GetHealth(storeDelay, now) })
 	health.IsReady = e.CheckReady() == nil && e.checkAvailability() == nil
 	return health
 }

@@ -47,7 +47,7 @@ func (c *entryConn) isResponding(now time.Duration) bool { return !c.isClosed &&
 // getSilenceTimeout returns the longest time between two messages of a working entry.
 func (c *entryConn) getSilenceTimeout() time.Duration {
 	timeout := busyStatusInterval + c.RoundTrip() + silenceMargin
-	if len(c.open) == 0 {
+	if len(c.open) == 0 && !c.status.IsSentAtEachPoll {
 		timeout += idleStatusInterval
 	}
 	return timeout
@@ -107,7 +107,8 @@ func (n *Node) receiveStatus(source *entryConn, payload []byte) error {
 	if source.dueAt != 0 {
 		offset = max(offset, source.clockOffset-maxClockDrift)
 	}
-	source.status, source.clockOffset, source.dueAt = status, offset, now+source.getSilenceTimeout()
+	source.status, source.clockOffset = status, offset
+	source.dueAt = now + source.getSilenceTimeout()
 	return nil
 }
 

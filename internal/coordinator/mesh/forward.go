@@ -41,7 +41,7 @@ type forwardedRequest struct {
 	failure *Response
 }
 
-// Forward sends request to an entry, and to another if that one falls silent or fails it early. Unless cancel is called,
+// Forward sends request to an entry, and to another if that one falls silent, reports a fault or fails it early. Unless cancel is called,
 // onResult runs once, by the end of the timeout. It must not block or call the node.
 //
 // A failure is reported only when no entry can still be working on the request. An entry without a response may be, until the timeout.
@@ -73,20 +73,23 @@ func (n *Node) runChecks(request *forwardedRequest) {
 }
 
 // advanceRequest starts an attempt unless a responding entry has the request, or ends the request.
+// An entry that reports a fault of its own keeps its attempt, and one in good health gets another.
 func (n *Node) advanceRequest(request *forwardedRequest) {
 	now := n.GetTime()
 	isOpenAt := func(conn *entryConn) bool { return conn.open[request.id] != nil }
+	isRunningAt := func(conn *entryConn) bool { return isOpenAt(conn) && conn.isResponding(now) }
 	switch {
 	case request.onResult == nil:
 		return
 	case now >= request.startedAt+request.Timeout:
 		request.fail()
 		return
-	case slices.ContainsFunc(request.attempts, func(conn *entryConn) bool { return isOpenAt(conn) && conn.isResponding(now) }):
+	case slices.ContainsFunc(request.attempts, func(conn *entryConn) bool { return isRunningAt(conn) && !conn.status.IsRecovering }):
 		return
 	}
+	isRunning := slices.ContainsFunc(request.attempts, isRunningAt)
 	candidates := slices.DeleteFunc(n.entries.listUsable(n.topology.Load(), now), func(conn *entryConn) bool {
-		return !request.mayTry(conn, now)
+		return !request.mayTry(conn, now) || isRunning && conn.getCondition() > 0
 	})
 	if len(candidates) > 0 {
 		chooseEntry(candidates, request.Affinity).sendRequest(request, now)

@@ -176,18 +176,4 @@ func TestUnsupportedConnectionsOfTheEarlierReleaseAreRefused(t *testing.T) {
 	for kind := kindGathers + 1; kind < kindJoin; kind++ {
 		require.ErrorContains(t, node.Accept("r1-c0", &testConn{}).OnMessage(kind, wire.Marshal(1)), "second_connection")
 	}
-	require.ErrorContains(t, node.Accept("r1-c0", &testConn{}).OnMessage(kindJoin, wire.Marshal(0)), "max_direct_coordinators")
-}
-
-func TestUpgradedCoordinatorIsNotReadyWhileTheOthersExpectForwarders(t *testing.T) {
-	n := newTestNetwork(4)
-	n.NetworkVersion, n.MaxDirectCoordinators = 3, 4
-	n.setTopology()
-	upgraded := n.nodes[0]
-	require.NoError(t, upgraded.CheckUpgrade())
-	for _, node := range n.nodes[2:] {
-		node.links[0].Stop()
-	}
-	n.runFor(testStep)
-	require.ErrorContains(t, upgraded.CheckUpgrade(), "max_direct_coordinators")
 }

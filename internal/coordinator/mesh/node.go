@@ -91,8 +91,9 @@ type Node struct {
 	isEntry, hasRelayLinks atomic.Bool
 	// health is that of the last Poll.
 	health atomic.Pointer[Health]
-	// dialerCount counts the open connections from entries to this relay.
-	dialerCount atomic.Int64
+	// forwarder and uplinks are empty from network version 4 on.
+	forwarder forwarder
+	uplinks   uplinkTable
 
 	mutex sync.Mutex
 	links []*ownedLink
@@ -116,6 +117,7 @@ type ownedLink struct {
 // NewNode returns a node without peers. Its owner calls SetTopology, and Poll as often as transport.PollLiveness would.
 func NewNode(options Options) *Node {
 	n := &Node{Options: options, relays: relayTable{byName: map[string]*relayConn{}}}
+	n.forwarder.byAddress = map[uint32]*member{}
 	n.topology.Store(&Topology{})
 	n.health.Store(&Health{})
 	return n
@@ -144,7 +146,9 @@ func (n *Node) Poll(health Health) {
 	if n.updateRole(now) {
 		n.updateLinks()
 	}
-	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, now)
+	n.forwarder.pollMembers()
+	n.pollUplinks()
+	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, n.topology.Load(), now)
 }
 
 // updateRole reports whether the node needs other links than before.
@@ -191,13 +195,19 @@ func (n *Node) listPurposes(topology *Topology, peerName string) (purposes []tra
 	if n.hasRequestLinks {
 		purposes = append(purposes, kindRequests)
 	}
+	if slices.Contains(topology.forwarders, peerName) {
+		purposes = append(purposes, kindJoin)
+	}
 	return purposes
 }
 
 func (n *Node) acceptDialed(link linkKey, conn Conn) transport.Handler {
 	wire.SendOrClose(conn, link.purpose, wire.Marshal(0)) // Network version 3 expects a number.
-	if link.purpose == kindRequests {
-		return n.addServedConn(conn)
+	switch link.purpose {
+	case kindRequests:
+		return n.addServedConn(link.Name, conn)
+	case kindJoin:
+		return n.addUplink(link.Name, conn)
 	}
 	// A region's first relay carries the first path, so the others get the copies of the gathers.
 	if n.topology.Load().positions[link.Name].index > 0 {
@@ -223,7 +233,9 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 				handler = n.addEntryConn(peerName, conn)
 				return nil
 			case kind == kindJoin:
-				return fmt.Errorf("%s: %w", peerName, errForwarders)
+				n.redialPeer(peerName)
+				handler = n.forwarder.addMember(peerName, conn)
+				return nil
 			case kind > kindGathers && kind < kindJoin:
 				return fmt.Errorf("%s uses second_connection; remove that setting from its configuration", peerName)
 			default:
@@ -248,15 +260,4 @@ func (n *Node) redialPeer(name string) {
 			link.Redial()
 		}
 	}
-}
-
-var errForwarders = errors.New("coordinators of the earlier release use forwarders, which this release lacks; " +
-	"for the upgrade, remove forwarders from network.toml and set max_direct_coordinators to the number of coordinators")
-
-// CheckUpgrade returns an error if most coordinators cannot reach this relay, because they expect a forwarder.
-func (n *Node) CheckUpgrade() error {
-	if n.topology.Load().mayHaveForwarders && 2*int(n.dialerCount.Load()) < len(n.MapRoundTrips()) {
-		return errForwarders
-	}
-	return nil
 }

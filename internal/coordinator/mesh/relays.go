@@ -134,12 +134,7 @@ func (t *relayTable) completeCall(source *relayConn, payload []byte) error {
 // addEntry gives the relay conn, and serves the calls on it.
 func (n *Node) addEntry(conn Conn) transport.Handler {
 	handler := n.AcceptEntry(conn)
-	n.dialerCount.Add(1)
-	onClose := func(cause error) {
-		n.dialerCount.Add(-1)
-		handler.OnClose(cause)
-	}
-	return transport.Handler{OnClose: onClose, OnMessage: func(kind transport.Kind, payload []byte) error {
+	return transport.Handler{OnClose: handler.OnClose, OnMessage: func(kind transport.Kind, payload []byte) error {
 		if kind != kindCall {
 			return handler.OnMessage(kind, payload)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// An entry sends its status at each poll while it serves a request of the receiver, and otherwise after idleStatusInterval.
+	// An entry sends its status at each poll while it serves a request of the receiver or that is its successor, and otherwise after idleStatusInterval.
 	busyStatusInterval = 250 * time.Millisecond
 	idleStatusInterval = 1500 * time.Millisecond
 	// maxQueuedResponseBytes holds a burst of consultations for one coordinator.
@@ -21,7 +21,7 @@ const (
 // Health is what a coordinator tells those that may forward requests to it.
 type Health struct {
 	IsReady, IsOverloaded bool
-	// IsRecovering is set while it cannot tell yet which sites are offline, so that its queries may wait for them or fail.
+	// IsRecovering is set while its queries may wait or fail, because it lacks the store or cannot tell yet which sites are offline.
 	IsRecovering bool
 }
 
@@ -30,6 +30,8 @@ type entryStatus struct {
 	// IsEntry is false while a former entry keeps its links.
 	IsEntry bool
 	Health
+	// IsSentAtEachPoll is set for a receiver that would replace the sender if all entries failed.
+	IsSentAtEachPoll bool
 	// Clock is the sender's Options.GetTime.
 	Clock time.Duration
 }
@@ -64,14 +66,15 @@ type servedTable struct {
 
 type servedConn struct {
 	Conn
+	name string
 	// cancelByID holds the open requests.
 	cancelByID   map[uint64]func()
 	statusSentAt time.Duration
 }
 
-func (n *Node) addServedConn(conn Conn) transport.Handler {
+func (n *Node) addServedConn(name string, conn Conn) transport.Handler {
 	conn.SetQueueLimit(maxQueuedResponseBytes)
-	table, added := &n.served, &servedConn{Conn: conn, cancelByID: map[uint64]func(){}}
+	table, added := &n.served, &servedConn{Conn: conn, name: name, cancelByID: map[uint64]func(){}}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.conns = append(table.conns, added)
@@ -123,13 +126,14 @@ func (n *Node) startServing(source *servedConn, request requestMessage) {
 }
 
 // sendStatus sends a changed status to every coordinator, and an unchanged one where it is due.
-func (t *servedTable) sendStatus(status entryStatus, now time.Duration) {
+func (t *servedTable) sendStatus(status entryStatus, topology *Topology, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isChanged := status != t.status
 	t.status = status
 	for _, conn := range t.conns {
-		if isChanged || len(conn.cancelByID) > 0 || now-conn.statusSentAt >= idleStatusInterval {
+		status.IsSentAtEachPoll = topology.isSuccessor(conn.name)
+		if isChanged || status.IsSentAtEachPoll || len(conn.cancelByID) > 0 || now-conn.statusSentAt >= idleStatusInterval {
 			conn.sendStatus(status, now)
 		}
 	}

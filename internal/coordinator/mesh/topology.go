@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"slices"
+
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -13,8 +15,8 @@ type Topology struct {
 	ranks      map[string]int
 	ranking    []string
 	entryCount int
-	// mayHaveForwarders is config.Network.MayHaveForwarders.
-	mayHaveForwarders bool
+	// forwarders is config.Network.ListForwarders.
+	forwarders []string
 }
 
 // position is a coordinator's region, and its index among the coordinators there.
@@ -26,7 +28,7 @@ type position struct {
 // NewTopology returns the topology of network.
 func NewTopology(network *config.Network) *Topology {
 	names, entryCount := network.RankEntries()
-	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, ranking: names, entryCount: entryCount, mayHaveForwarders: network.MayHaveForwarders()}
+	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, ranking: names, entryCount: entryCount, forwarders: network.ListForwarders()}
 	for rank, name := range names {
 		t.ranks[name] = rank
 	}
@@ -53,10 +55,29 @@ func (t *Topology) isSameRegion(a, b string) bool {
 	return t.positions[a].region == t.positions[b].region
 }
 
+// isSuccessor reports whether the named coordinator becomes an entry if all the usual ones fail.
+func (t *Topology) isSuccessor(name string) bool {
+	rank, isRanked := t.ranks[name]
+	return isRanked && rank/t.entryCount == 1
+}
+
 // getRank returns the last rank for a coordinator that was not enrolled when the topology was written.
 func (t *Topology) getRank(name string) int {
 	if rank, isRanked := t.ranks[name]; isRanked {
 		return rank
 	}
 	return len(t.ranks)
+}
+
+// rankForwarder is lower for a forwarder that the relay prefers. As in the earlier release, the two relays of
+// a region prefer disjoint halves of the forwarders and never each other, so one failure leaves a path to each site.
+func (t *Topology) rankForwarder(relayName, forwarderName string) int {
+	isOwnHalf := slices.Index(t.forwarders, forwarderName)%2 == t.positions[relayName].index%2
+	switch {
+	case forwarderName == relayName:
+		return 0
+	case isOwnHalf && !t.isSameRegion(relayName, forwarderName):
+		return 1
+	}
+	return 2
 }

@@ -17,6 +17,12 @@ type recovery struct {
 	recoveredSites map[*site]bool
 }
 
+// StartRecovery starts a recovery that lasts until ScheduleRecoveryEnd.
+func (m *Machine) StartRecovery() { m.recovery = recovery{Never, map[*site]bool{}} }
+
+// ScheduleRecoveryEnd takes the time at which the store first responded in a recovery.
+func (m *Machine) ScheduleRecoveryEnd(now time.Duration) { m.recoveryEndsAt = now + attachDelay }
+
 // recordAttach prolongs a recovery while further sites arrive, as they do for long on a busy machine.
 func (r *recovery) recordAttach(attached *site, now time.Duration) {
 	if now < r.recoveryEndsAt && !r.recoveredSites[attached] {
@@ -36,7 +42,7 @@ func (r *Relay) StartRecovery() {
 // applyRecoveryStart runs under the lock, before the machine sees any stream close.
 func (r *Relay) applyRecoveryStart() {
 	if r.needsRecovery.Load() && r.needsRecovery.Swap(false) {
-		r.machine.recovery = recovery{Never, map[*site]bool{}}
+		r.machine.StartRecovery()
 	}
 }
 
@@ -55,7 +61,7 @@ func (r *Relay) runRecoveries(ctx context.Context) {
 		}
 		now := r.lock()
 		if len(r.recoverySignal) == 0 {
-			r.machine.recoveryEndsAt = now + attachDelay
+			r.machine.ScheduleRecoveryEnd(now)
 		}
 		r.unlock()
 	}

@@ -13,6 +13,9 @@ const (
 	// maxDirectCoordinatorCount is the size up to which every coordinator is an entry by default.
 	maxDirectCoordinatorCount = 64
 	defaultEntryCount         = 10
+	defaultForwarderCount     = 20
+	// stableForwardersVersion is the first network version in which an added coordinator changes no forwarder.
+	stableForwardersVersion = 3
 	// entryTierVersion is the first network version whose coordinators forward requests.
 	entryTierVersion = 4
 )
@@ -33,7 +36,7 @@ func (n *Network) RankEntries() (names []string, entryCount int) {
 		return 1
 	}
 	regions := slices.SortedFunc(slices.Values(n.Regions), func(a, b Region) int {
-		return cmp.Or(getDistance(a)-getDistance(b), cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name)))
+		return cmp.Or(getDistance(a)-getDistance(b), compareRegionHashes(a, b))
 	})
 	var preferred, others []string
 	for _, region := range regions {
@@ -60,9 +63,35 @@ func (n *Network) exceedsDirectLimit() bool {
 	return coordinatorCount > cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount)
 }
 
-// MayHaveForwarders reports whether a coordinator of network version 3 would reach other regions only through forwarders.
-func (n *Network) MayHaveForwarders() bool {
-	return n.NetworkVersion < entryTierVersion && (len(n.Forwarders) > 0 || n.exceedsDirectLimit())
+// ListForwarders returns the coordinators through which an entry of the earlier release reaches other regions, or none if
+// it dials them. The result must equal that release's.
+func (n *Network) ListForwarders() (names []string) {
+	if n.NetworkVersion >= entryTierVersion {
+		return nil
+	}
+	if len(n.Forwarders) > 0 {
+		return n.Forwarders
+	}
+	coordinatorCount := 0
+	for _, region := range slices.SortedFunc(slices.Values(n.Regions), compareRegionHashes) {
+		candidates, index := region.Coordinators, len(region.Coordinators)-1
+		if n.NetworkVersion >= stableForwardersVersion {
+			candidates = region.ListEnrolled()
+			index = min(len(candidates)-1, 1)
+		}
+		coordinatorCount += len(candidates)
+		if index >= 0 && len(names) < defaultForwarderCount {
+			names = append(names, candidates[index].Name)
+		}
+	}
+	if coordinatorCount <= cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount) {
+		return nil
+	}
+	return names
+}
+
+func compareRegionHashes(a, b Region) int {
+	return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
 }
 
 // RemoveEntry removes name from Entries and Forwarders. If too few would remain, the default applies.

@@ -41,7 +41,7 @@ type Network struct {
 	// MaxDirectCoordinators and Entries replace the defaults of RankEntries.
 	MaxDirectCoordinators int      `toml:"max_direct_coordinators,omitempty"`
 	Entries               []string `toml:"entries,omitempty"`
-	// Forwarders affects only coordinators of network version 3.
+	// Forwarders replaces the default of ListForwarders.
 	Forwarders []string `toml:"forwarders,omitempty"`
 
 	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`

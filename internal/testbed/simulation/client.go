@@ -28,6 +28,7 @@ type query struct {
 
 // response is the result of one submission or read. endedAt is 0 until there is one.
 type response struct {
+	queryID         string
 	record          *answer.Record
 	err             error
 	sentAt, endedAt time.Duration
@@ -63,7 +64,7 @@ func (c *cluster) readAnswer(node *coordinatorNode, q *query) *response {
 
 // sendRequest runs serve at a coordinator, which clients reach without delay, and checks the answer that it returns.
 func (c *cluster) sendRequest(node *coordinatorNode, q *query, name string, serve func(*task) (*answer.Record, error)) *response {
-	result := &response{err: errCoordinatorDown, sentAt: c.now}
+	result := &response{queryID: q.ID, err: errCoordinatorDown, sentAt: c.now}
 	if node.process == nil {
 		result.endedAt = c.now
 		return result

@@ -57,6 +57,8 @@ type coordinatorProcess struct {
 	roster                  *roster.Roster
 	directory               *kv.Directory
 	syncedAt, outageEndedAt time.Duration
+	// unansweredSince is the start of the first read of the roster since syncedAt, or 0.
+	unansweredSince time.Duration
 	// catalogDigests holds the digest of each catalog that is loaded or being read.
 	catalogDigests map[string]string
 	catalogs       map[coverage.Key]*coverage.Catalog
@@ -101,9 +103,12 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	started.entry.SetEntryCount(c.topology.CountEntries())
 	started.mesh.SetTopology(c.topology)
 	p.runPeriodically(livenessPollInterval, started.pollLiveness)
+	started.relay.StartRecovery()
 	p.startTask(func(t *task) {
-		for ; !t.isDead; t.sleep(time.Second) {
-			_, _ = started.syncRoster() // fails only once the process is dead
+		_, _ = started.syncRoster() // fails only once the process is dead
+		started.relay.ScheduleRecoveryEnd(started.getTime())
+		for t.sleep(time.Second); !t.isDead; t.sleep(time.Second) {
+			_, _ = started.syncRoster()
 		}
 	})
 }
@@ -204,7 +209,11 @@ func (c *coordinatorProcess) scheduleTick() {
 }
 
 func (c *coordinatorProcess) pollLiveness() {
-	health := c.entry.GetHealth(c.getTime())
+	var storeDelay time.Duration
+	if c.unansweredSince != 0 {
+		storeDelay = c.getTime() - c.unansweredSince
+	}
+	health := c.entry.GetHealth(storeDelay, c.getTime())
 	health.IsReady = health.IsReady && c.getTime()-c.syncedAt < 3*time.Second
 	c.mesh.Poll(health)
 	for _, peer := range c.relays {
@@ -223,6 +232,7 @@ func (c *coordinatorProcess) pollLiveness() {
 }
 
 func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
+	c.unansweredSince = cmp.Or(c.unansweredSince, c.getTime())
 	directory, err := c.store.SyncDirectory(context.Background())
 	if err != nil {
 		return nil, err
@@ -230,7 +240,7 @@ func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
 	if c.getTime()-c.syncedAt >= 3*time.Second {
 		c.outageEndedAt = c.getTime()
 	}
-	c.syncedAt = c.getTime()
+	c.syncedAt, c.unansweredSince = c.getTime(), 0
 	if directory == c.directory {
 		return c.roster, nil
 	}

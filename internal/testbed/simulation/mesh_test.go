@@ -126,10 +126,9 @@ func TestLossOfEveryEntryCostsOnlyTime(t *testing.T) {
 				responses = append(responses, c.sendLoad(driver, *outageRate, 10*time.Second, failed...)...)
 				c.waitForResults(driver)
 			}))
-			t.Logf("%d of %d failed", summarizeLatency(responses).failureCount, len(responses))
-			// A silent entry is missed after about 2 s, and its successor starts 1 s later.
+			requireNoFailure(t, responses, failedAt)
 			for _, result := range responses {
-				if sentAt := result.sentAt - failedAt; result.err != nil && sentAt > 2*time.Second || result.endedAt-result.sentAt > time.Second && sentAt > settleTime {
+				if sentAt := result.sentAt - failedAt; result.endedAt-result.sentAt > time.Second && sentAt > settleTime {
 					t.Errorf("a query %v after the fault took %v: %v", sentAt, result.endedAt-result.sentAt, result)
 				}
 			}

@@ -41,8 +41,10 @@ type usage struct {
 // conditions are the faults that last for a while. The zero value has none.
 type conditions struct {
 	// Hosts with different values of partitionID cannot reach each other.
-	partitionID     int
-	lossProbability float64
+	partitionID int
+	// isCutOffFromStore drops the packets between the host and the store nodes.
+	isCutOffFromStore bool
+	lossProbability   float64
 	// lossBurstTime, unless it is 0, makes the host lose all or none of the packets that it sends in each such period.
 	lossBurstTime time.Duration
 	// isLossless exempts the host's connections from its peers' lossProbability.

@@ -18,6 +18,8 @@ const (
 	outageRegionCount, outageSiteCount, failedRegionIndex = 6, 24, 1
 	// settleTime after a failure, the 99th percentile is within maxOutageLatency again.
 	settleTime, maxOutageLatency = 4 * time.Second, 300 * time.Millisecond
+	// A save that meets the restart of a store node needs two further round trips of up to 80 ms, for each of two nodes.
+	maxRepeatedSaveLatency, maxRepeatedSavePercent = 520 * time.Millisecond, 3
 )
 
 // outage is a failure at time 0 and the return from it.
@@ -81,8 +83,9 @@ func init() {
 	}
 }
 
-// runOutage requires that no query fails. It returns an error if their latency is too high.
-func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) error {
+// runOutage requires that no query fails. It returns those that were sent from settleTime on, and those of
+// them whose save was in flight when a store node restarted.
+func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) (settled, repeated []*response) {
 	c := newCluster(seed, max(*regionCount, outageRegionCount), max(*siteCount, outageSiteCount), nil)
 	if strings.HasSuffix(scenarioName, tierSuffix) {
 		c.network.MaxDirectCoordinators = 1
@@ -100,57 +103,65 @@ func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) 
 		responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, avoided...)
 		c.waitForResults(driver)
 	}))
-	return checkOutageResponses(t, responses, startedAt, o.failedAt)
+	checkOutageResponses(t, responses, startedAt)
+	settled = slices.DeleteFunc(responses, func(result *response) bool { return result.sentAt < startedAt+o.failedAt+settleTime })
+	return settled, slices.DeleteFunc(slices.Clone(settled), func(result *response) bool {
+		return !slices.Contains(c.repeatedSaveKeys, answerKeyPrefix+result.queryID)
+	})
 }
 
-// The case that TestKnownIssueRestartedStoreNodesDelaySaves runs.
-const knownIssueScenario, knownIssueKind = "region and backup" + tierSuffix, "kill"
-
+// The few saves that TestKnownIssueRestartedStoreNodesDelaySaves shows have their own limit.
 func TestOutageFailsNoQuery(t *testing.T) {
 	for name := range outageScenarios {
 		for _, kind := range outageKinds {
-			if name != knownIssueScenario || kind.name != knownIssueKind {
-				t.Run(name+"/"+kind.name, func(t *testing.T) {
-					t.Parallel()
-					require.NoError(t, runOutage(t, *firstSeed, name, kind))
-				})
-			}
+			t.Run(name+"/"+kind.name, func(t *testing.T) {
+				t.Parallel()
+				settled, repeated := runOutage(t, *firstSeed, name, kind)
+				for _, result := range repeated {
+					if latency := result.endedAt - result.sentAt; latency > maxRepeatedSaveLatency {
+						t.Errorf("%s repeated its save and took %v, expected at most %v", result.queryID, latency, maxRepeatedSaveLatency)
+					}
+				}
+				if 100*len(repeated) > maxRepeatedSavePercent*len(settled) {
+					t.Errorf("%d of %d queries repeated their save, expected at most %d%%", len(repeated), len(settled), maxRepeatedSavePercent)
+				}
+				require.NoError(t, checkOutageLatency(t, slices.DeleteFunc(settled, func(result *response) bool { return slices.Contains(repeated, result) })))
+			})
 		}
 	}
 }
 
-// The saves in flight take further round trips for each store node that returns. That misses the limit for about half of the seeds.
+// The saves in flight take further round trips for each store node that returns. With two, that misses the limit for about half of the seeds.
 func TestKnownIssueRestartedStoreNodesDelaySaves(t *testing.T) {
 	t.Parallel()
-	kind := outageKinds[slices.IndexFunc(outageKinds, func(kind outageKind) bool { return kind.name == knownIssueKind })]
 	var err error
 	for seed := *firstSeed; err == nil && seed < *firstSeed+12; seed++ {
-		err = runOutage(t, seed, knownIssueScenario, kind)
+		settled, _ := runOutage(t, seed, "region and backup"+tierSuffix, findOutageKind("kill"))
+		err = checkOutageLatency(t, settled)
 	}
 	require.KnownIssue(t, err != nil, false, true)
 }
 
-func checkOutageResponses(t *testing.T, responses []*response, startedAt, failedAt time.Duration) error {
+func checkOutageResponses(t *testing.T, responses []*response, startedAt time.Duration) {
 	t.Helper()
-	failures := slices.DeleteFunc(slices.Clone(responses), func(result *response) bool { return result.err == nil })
-	if len(failures) > 0 {
-		first, last := failures[0], failures[len(failures)-1]
-		t.Errorf("%d of %d queries failed, from %v to %v: %v", len(failures), len(responses), first.sentAt-startedAt, last.sentAt-startedAt, first)
-	}
+	requireNoFailure(t, responses, startedAt)
 	if !slices.ContainsFunc(responses, func(result *response) bool { return strings.Contains(result.String(), "offline") }) {
 		t.Error("no answer names an offline site")
 	}
 	if last := responses[len(responses)-1].String(); strings.Contains(last, "offline") {
 		t.Errorf("the last answer is %s, expected no offline site", last)
 	}
-	settled := slices.DeleteFunc(responses, func(result *response) bool { return result.sentAt < startedAt+failedAt+settleTime })
+}
+
+func checkOutageLatency(t *testing.T, responses []*response) error {
+	t.Helper()
 	var slowTimes []string
-	for _, result := range settled {
+	for _, result := range responses {
 		if latency := result.endedAt - result.sentAt; latency > maxOutageLatency {
-			slowTimes = append(slowTimes, fmt.Sprintf("%.1fs:%d", (result.sentAt-startedAt).Seconds(), latency.Milliseconds()))
+			slowTimes = append(slowTimes, fmt.Sprintf("%.1fs:%d", result.sentAt.Seconds(), latency.Milliseconds()))
 		}
 	}
-	summary := summarizeLatency(settled)
+	summary := summarizeLatency(responses)
 	t.Logf("median %v, p99 %v of %d", summary.median, summary.p99, summary.count)
 	if summary.p99 > maxOutageLatency {
 		return fmt.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)

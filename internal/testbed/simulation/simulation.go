@@ -38,6 +38,8 @@ type simulator struct {
 	eventCount uint64
 	// cutPaths is true for the pairs of region indexes between which every packet is lost, and false after their repair.
 	cutPaths map[[2]int]bool
+	// repeatedSaveKeys holds each key whose accept a store node refused, because another node had just restarted.
+	repeatedSaveKeys []string
 	// currentTask is the running coroutine, or nil.
 	currentTask *task
 	// traceHash covers the time of every event, every encoded message and every answer.

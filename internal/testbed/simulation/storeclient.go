@@ -56,6 +56,9 @@ func (c *storeClient) callNode(nodeIndex int, request protocol.Request, onReply 
 		reply := require.Value(protocol.ParseReply(encoded))
 		if reply.Status == protocol.StatusStaleVector {
 			c.vector = c.vector.Merge(reply.Vector)
+			if request.Operation == protocol.OperationAccept {
+				c.repeatedSaveKeys = append(c.repeatedSaveKeys, request.Key.Name())
+			}
 		}
 		onReply(reply)
 	})

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 const (
@@ -44,6 +46,9 @@ func (h *host) drawLoss(other *host) bool {
 		return true
 	}
 	if h.cutPaths[[2]int{h.regionIndex, other.regionIndex}] {
+		return true
+	}
+	if h.isCutOffFromStore && other.Role == transport.RoleStore || other.isCutOffFromStore && h.Role == transport.RoleStore {
 		return true
 	}
 	if h.isLossless || other.isLossless {
