@@ -53,14 +53,26 @@ func (l *Ledger) computeBlock(recentPoints float64) uint64 {
 	if l.recent.points > 0 || len(l.blocked) > 0 {
 		block = max(block+uint64(recentPoints), minActiveBlock)
 	}
+	return min(block, l.computeMaxBlock())
+}
+
+func (l *Ledger) computeMaxBlock() uint64 {
 	remaining := subtractOrZero(l.limits.SitePoints, l.spent)
-	return min(block, max(remaining/maxBlockDivisor, maxCost), remaining)
+	return min(max(remaining/maxBlockDivisor, maxCost), remaining)
 }
 
 // isReservationLow reports whether less remains than three quarters of the idle block and a
 // quarter of the recent spending. That serves queries during the round trip to the store.
+//
+// For a small site that is spending, this is nearly its largest block, and each swap would add few points.
+// It therefore also waits until less remains than a quarter of that block, or than a second of spending.
 func (l *Ledger) isReservationLow(recentPoints float64) bool {
-	return 4*(l.reserved-l.spent) < 3*l.computeBlock(recentPoints/3)
+	unspent := l.reserved - l.spent
+	activeMargin := max(l.computeMaxBlock()/4, minActiveBlock/2, uint64(recentPoints/spendingWindow.Seconds()))
+	if l.recent.points > 0 && unspent >= activeMargin {
+		return false
+	}
+	return 4*unspent < 3*l.computeBlock(recentPoints/3)
 }
 
 // computeTarget returns the reservation that covers the blocked charges and one more

@@ -48,6 +48,18 @@ func TestBurstFromIdleNeedsFewSwaps(t *testing.T) {
 	}
 }
 
+func TestSmallSiteUsesMostOfEachBlock(t *testing.T) {
+	f := newFixture(t, 20_000)
+	firstVersion := f.version
+	for packetNumber := range uint64(150) { // 100 points a second, against a block of at most 400
+		f.now = f.now.Add(100 * time.Millisecond)
+		f.spendPoints(packetNumber, 1)
+	}
+	if swapCount := f.version - firstVersion; swapCount > 9 || f.blockWaitCount > 0 {
+		t.Errorf("got %d swaps and %d waits, expected at most 9 and none", swapCount, f.blockWaitCount)
+	}
+}
+
 func TestLowerLimitShrinksTheBlockAndRefundsNothing(t *testing.T) {
 	for limit, expectedSpent := range map[uint64]uint64{1030: 50, 35: 35, 5: 30} {
 		f := newFixture(t, 5_000_000)
