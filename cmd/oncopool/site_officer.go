@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 )
@@ -72,7 +73,7 @@ func addConfiguredOfficerCommand(command *cobra.Command, fillRequest func(settin
 			return err
 		}
 		request.IsReadOnly = !request.HasChanges()
-		status, err := control.SendCommand(command.Context(), settings, request)
+		status, err := archive.SendCheckedCommand(command.Context(), settings, request)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // expectLimit has the site reconcile with the store first.
@@ -117,4 +119,19 @@ func TestDeniedRequesterGetsNoReplayAlsoAfterARestore(t *testing.T) {
 	}
 	n.sendCommand(control.Command{Allowed: []string{"north/ada"}})
 	expectDenied(map[string]bool{"north/ada": false, "south/cy": true})
+}
+
+func TestDenialWarnsOfANameWithoutAPacket(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	n.startSite()
+	for _, requester := range []string{"north/ada", "south/bo"} { // a first release and a replay
+		n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(0), requester: requester}))
+	}
+	status := require.Value(archive.SendCheckedCommand(t.Context(), n.cfg, control.Command{Denied: []string{"North/Ada", "north/adda", "south"}}))
+	warnings := slices.DeleteFunc(status.Warnings, func(warning string) bool { return !strings.Contains(warning, "spelling") })
+	if len(status.DeniedRequesters) != 3 || len(warnings) != 1 || !strings.Contains(warnings[0], `"north/adda"`) {
+		t.Errorf("got the denials %q and the warnings %q, expected three and a warning about north/adda", status.DeniedRequesters, warnings)
+	}
 }

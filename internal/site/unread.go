@@ -2,6 +2,7 @@ package site
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -45,7 +46,10 @@ func describeUnreadFindings(version *disclosure.Version, definition *definition.
 
 // getUnreadWarning reads the version's file at its first call, so that a start does not wait for it.
 func (c *replyCache) getUnreadWarning(definition *definition.Definition) string {
-	c.unreadOnce.Do(func() { c.unreadWarning = describeUnreadFindings(c.version.Version, definition) })
+	c.unreadOnce.Do(func() {
+		c.unreadWarning = describeUnreadFindings(c.version.Version, definition)
+		debug.FreeOSMemory()
+	})
 	return c.unreadWarning
 }
 

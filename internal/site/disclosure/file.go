@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -189,8 +188,8 @@ func encodeValues(output io.Writer, stored *storedVersion, state buildState) err
 // written elsewhere.
 func Open(path string, key []byte) (*Version, error) {
 	stored := &storedVersion{}
-	identity, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
-		err := decoder.Decode(stored)
+	identity, err := readFile(path, key, func(values io.Reader, header string) error {
+		err := gob.NewDecoder(values).Decode(stored)
 		if err == nil && header == format2Header {
 			stored.upgradeFormat2()
 		}
@@ -217,9 +216,9 @@ func newBuildStateLoader(path string, key []byte, identity fileIdentity) func(ne
 
 func readBuildState(path string, key []byte, expectedIdentity fileIdentity, needsHistory bool) (buildState, error) {
 	var state buildState
-	identity, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
+	identity, err := readFile(path, key, func(values io.Reader, header string) error {
 		state.isArchived = header == archivedHeader
-		err := decoder.DecodeValue(reflect.Value{}) // discards the storedVersion
+		decoder, err := newDecoderAfterFirstValue(values)
 		if err == nil && header != format2Header {
 			err = decoder.Decode(&state.source)
 		}
@@ -245,10 +244,11 @@ func readBuildState(path string, key []byte, expectedIdentity fileIdentity, need
 // tallies. The version then gives the same packets, more slowly. An archived file and one of an earlier format stay unchanged.
 func ArchiveFile(path string, key []byte) error {
 	stored, state := &storedVersion{}, buildState{isArchived: true}
-	_, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
+	_, err := readFile(path, key, func(values io.Reader, header string) error {
 		if header != fileHeader {
 			return errSkipFile
 		}
+		decoder := gob.NewDecoder(values)
 		return errors.Join(decoder.Decode(stored), decoder.Decode(&state.source))
 	})
 	if errors.Is(err, errSkipFile) {
@@ -264,7 +264,7 @@ func ArchiveFile(path string, key []byte) error {
 var errSkipFile = errors.New("the file is not needed")
 
 // readFile passes the header and the gob stream of an evidence file to decode, and verifies the whole file.
-func readFile(path string, key []byte, decode func(decoder *gob.Decoder, header string) error) (fileIdentity, error) {
+func readFile(path string, key []byte, decode func(values io.Reader, header string) error) (fileIdentity, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, err
@@ -290,7 +290,7 @@ func readFile(path string, key []byte, decode func(decoder *gob.Decoder, header 
 	return identity, nil
 }
 
-func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decoder, header string) error) (fileIdentity, error) {
+func decodePlaintext(plaintext *io.SectionReader, decode func(values io.Reader, header string) error) (fileIdentity, error) {
 	headers := []string{fileHeader, archivedHeader, format4Header, format3Header, format2Header}
 	index := slices.IndexFunc(headers, func(header string) bool { return hasHeader(plaintext, header) })
 	if index < 0 {
@@ -310,7 +310,7 @@ func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decod
 	if headers[index] == archivedHeader {
 		values = flate.NewReader(stream)
 	}
-	if err := decode(gob.NewDecoder(values), headers[index]); err != nil {
+	if err := decode(values, headers[index]); err != nil {
 		return 0, err
 	}
 	_, err := io.Copy(io.Discard, stream) // authenticates the rest

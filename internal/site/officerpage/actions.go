@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 )
@@ -45,8 +46,8 @@ func (p *page) registerActions(mux *http.ServeMux) {
 		command.BudgetLimit, err = parsePoints(form, "limit")
 		return command, err
 	})
-	addCommand("/deny", "The requester is denied.", func(form url.Values) (control.Command, error) {
-		return control.Command{Denied: []string{strings.TrimSpace(form.Get("requester"))}}, nil
+	addAction("/deny", "The requester is denied.", func(ctx context.Context, form url.Values) (control.Status, error) {
+		return archive.SendCheckedCommand(ctx, p.Site, control.Command{Denied: []string{strings.TrimSpace(form.Get("requester"))}})
 	})
 	addCommand("/allow", "The requester is answered again.", func(form url.Values) (control.Command, error) {
 		return control.Command{Allowed: []string{form.Get("denied")}}, nil
