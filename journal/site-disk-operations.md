@@ -58,7 +58,8 @@ A model of one queue with two operations per sync gives the wait for the slowest
 | 10 times the delay above 10 ms, at most 500 | 1,931/2,007 | 817/1,132 | 828/1,166 |
 | the same above 50 ms | 1,935/2,024 | 905/1,202 | 953/1,244 |
 | grows by the delay above 50 ms, and decays by a quarter | 1,403/2,207 | 994/1,494 | 1,055/1,324 |
-| **grows by half of that, and decays by an eighth** | 1,378/2,239 | 636/891 | 912/1,187 |
+| grows by half of that, and decays by an eighth | 1,378/2,239 | 636/891 | 912/1,187 |
+| **the same above 25 ms,** which shortens the queue that a store on that disk waits in | 1,361/2,237 | 630/879 | 881/1,170 |
 
 ## A congested disk is load
 
@@ -71,4 +72,4 @@ A longer timeout for every commit was not built: a disk that has failed would ca
 | option | reason |
 |---|---|
 | charge ahead, and send before the sync | The reservation in the store already protects the budget. The row names the query, so it cannot be written ahead, and a power loss would lose first releases from the audit log |
-| one file for the ledger and the audit log | It saves a tenth of the syncs of a fast disk. At 300 operations/s the model gives 636 in place of 1,378 ms, which still misses 400. It changes two stored formats |
+| one file for the ledger and the audit log | It saves a tenth of the syncs of a fast disk. At 300 operations/s the model gives 630 in place of 1,361 ms, which still misses 400. It changes two stored formats |

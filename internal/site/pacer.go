@@ -14,9 +14,9 @@ const (
 	fastCommitDuration = 2 * time.Millisecond
 	commitPauseFactor  = 8
 	maxCommitPause     = 30 * time.Millisecond
-	// The backoff grows by half of the queueing delay above targetQueueingDelay, which is more than a busy
-	// processor causes. It shrinks by 1/backoffDecayDivisor after a commit below the target.
-	targetQueueingDelay = 50 * time.Millisecond
+	// The backoff grows by half of the queueing delay above targetQueueingDelay, which a busy
+	// processor rarely causes twice in a row. It shrinks by 1/backoffDecayDivisor after a commit below the target.
+	targetQueueingDelay = 25 * time.Millisecond
 	backoffDecayDivisor = 8
 	maxBackoff          = 1200 * time.Millisecond
 	// A disk is congested for congestedCommitTimeout after a commit whose queueing delay and backoff add up to minCongestedDelay.

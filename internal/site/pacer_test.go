@@ -34,8 +34,8 @@ func TestOnlyACongestedDiskGetsALongPause(t *testing.T) {
 	}{
 		"one slow commit":        {[]time.Duration{ms, 300 * ms}, 0, maxCommitPause, true},
 		"a disk that is slow":    {[]time.Duration{400 * ms, 405 * ms, 405 * ms}, 0, maxCommitPause, false},
-		"a busy processor":       {[]time.Duration{ms, 41 * ms, 51 * ms, 41 * ms}, 0, maxCommitPause, false},
-		"a queue":                {[]time.Duration{ms, 251 * ms, 451 * ms, 251 * ms}, 0, 200 * ms, true},
+		"a busy processor":       {[]time.Duration{ms, 41 * ms, 26 * ms, 41 * ms}, 0, maxCommitPause, false},
+		"a queue":                {[]time.Duration{ms, 226 * ms, 426 * ms, 226 * ms}, 0, 200 * ms, true},
 		"a long queue":           {longQueue, 0, maxBackoff, true},
 		"a queue that has ended": {append(longQueue, ms), 0, maxBackoff * 7 / 8, true},
 		"the next burst":         {append(longQueue, ms), time.Minute, 0, false},
