@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
@@ -127,6 +126,8 @@ type builder struct {
 	Request
 	Consultation
 	fetch Fetch
+	// stepResults holds the result of each of Steps.
+	stepResults []*Result
 }
 
 // Build fetches the parts of a consultation. It fails only if the exact query does; another failure becomes a note.
@@ -163,12 +164,15 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	}
 	b.broadenProfile(ctx)
 	if b.Broader != nil {
-		b.startEndpoints(ctx, b.Broader.Answer.QueryID, b.Broader.profile)(b.Broader)
+		b.fetchEndpoints(ctx, b.Broader)
 	}
 	if b.Broader != nil && isUnconfirmedBy(b.Exact.Answer, b.Broader.Answer) {
 		b.Notes = append(b.Notes, "The exact profile's suggestion rests on few patients, and the broader answer does not confirm it. Rely on the broader answer.")
 	}
 	waitForEndpoints(b.Exact)
+	if b.Broader == nil && !b.Exact.hasFigures() {
+		b.searchOtherEndpoints(ctx)
+	}
 	b.CanRetry = b.CanRetry || b.GetClosest().View.CanRetry
 	b.Summary = b.buildSummary(exact.answer.QueryID)
 	return &b.Consultation, nil
@@ -228,7 +232,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		answer = result.Answer
 		isUnrepresentative := isDominatedByOtherTarget(result, b.Interpretation.Relaxations[index+1:])
 		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer) && !isUnrepresentative
-		b.Steps = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline})
+		b.Steps, b.stepResults = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline}), append(b.stepResults, result)
 		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
 		if isRankable || hasFirstFigures {
 			b.Broader, canClosestRank = result, isRankable
@@ -332,58 +336,6 @@ func hasEnoughPatients(answer *client.Answer) bool {
 
 func hasWarning(answer *client.Answer, code string) bool {
 	return slices.ContainsFunc(answer.Warnings, func(warning client.Warning) bool { return warning.Code == code })
-}
-
-func lacksEndpoint(answer *client.Answer) bool {
-	return answer != nil && hasWarning(answer, client.WarningEndpointNotRecorded)
-}
-
-// offerOtherEndpoints omits each endpoint that its own answer shows to be unrecorded. An endpoint that was not asked has a nil answer.
-func (b *builder) offerOtherEndpoints(answers [profile.EndpointCount]*client.Answer) {
-	queriedIndex := b.Exact.Answer.Profile.Endpoint.Index()
-	var names []string
-	for index, endpoint := range profile.Endpoints {
-		if index != queriedIndex && !lacksEndpoint(answers[index]) {
-			b.OtherEndpoints, names = append(b.OtherEndpoints, endpoint), append(names, string(endpoint))
-		}
-	}
-	note := fmt.Sprintf("Most sites do not record the endpoint %s, so a broader profile would not help.", profile.Endpoints[queriedIndex])
-	if len(names) > 0 {
-		note += " Ask for " + strings.Join(names, " or ") + "."
-	}
-	b.Notes = append(b.Notes, note)
-}
-
-// startEndpoints fetches the other endpoints of the query with queryID. The returned function waits for them and sets result.Endpoints.
-func (b *builder) startEndpoints(ctx context.Context, queryID string, queried client.Profile) (wait func(result *Result)) {
-	var tasks sync.WaitGroup
-	var answers [profile.EndpointCount]*client.Answer
-	var failures [profile.EndpointCount]error
-	for index, endpoint := range profile.Endpoints {
-		if tumor := queried; b.HasAllEndpoints && index != tumor.Endpoint.Index() {
-			tumor.Endpoint = endpoint
-			tasks.Go(func() {
-				answers[index], failures[index] = b.fetch(ctx, queryID+idSeparator+string(endpoint), tumor)
-			})
-		}
-	}
-	return func(result *Result) {
-		tasks.Wait()
-		if result == b.Exact && b.needsMorePatients() && lacksEndpoint(result.Answer) {
-			b.offerOtherEndpoints(answers)
-		}
-		compared := []*client.Answer{result.Answer}
-		for index, answer := range answers {
-			if failures[index] != nil {
-				b.recordFailure("Another outcome", failures[index])
-			} else if answer != nil {
-				compared = append(compared, answer)
-			}
-		}
-		if len(compared) > 1 {
-			result.Endpoints = answertext.CompareEndpoints(compared)
-		}
-	}
 }
 
 func (b *builder) recordFailure(subject string, err error) {

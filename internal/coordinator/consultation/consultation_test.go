@@ -35,7 +35,7 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "platinum", Reason: outcome, PatientCount: amplePatientCount}}
 		case "failed", "no_clear_benefit":
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: outcome}}
-		case client.WarningEndpointNotRecorded, client.WarningDimensionNotRecorded:
+		case client.WarningEndpointNotRecorded, client.WarningEndpointPartlyRecorded, client.WarningDimensionNotRecorded:
 			answer.Reasons, answer.Warnings = []string{"too_few_sites"}, []client.Warning{{Code: outcome}}
 		case client.WarningTherapyNeedsPatients:
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "platinum", Reason: "no_clear_benefit"}}
@@ -79,6 +79,36 @@ func TestBroadeningStopsAtFirstRankableTherapy(t *testing.T) {
 		result := buildFrom(t, map[string]string{"q": outcomes[0], "q:parent_type": outcomes[1], "q:any_line": outcomes[2], "q:any_stage": outcomes[3]}, false)
 		if actual := fmt.Sprintf("%d %s %v", len(result.Steps), result.GetClosest().Answer.QueryID, result.IsIncomplete); actual != expected {
 			t.Errorf("outcomes %q give %q, expected %q", outcomes, actual, expected)
+		}
+	}
+}
+
+func TestBroadeningWithoutFiguresTriesTheOtherEndpoints(t *testing.T) {
+	const partlyRecorded = client.WarningEndpointPartlyRecorded
+	steps := []string{"q", "q:parent_type", "q:any_line", "q:any_stage"}
+	for _, test := range []struct {
+		outcome string
+		// firstIndex is the first of steps with figures for alive_12m.
+		firstIndex int
+		expected   string
+	}{
+		{partlyRecorded, 0, "q"},
+		{partlyRecorded, 2, "q:any_line"},
+		{partlyRecorded, 3, "q:any_stage"},
+		{partlyRecorded, len(steps), "q"},
+		{"too_few_sites", 2, "q"},
+	} {
+		outcomes := map[string]string{}
+		for index, queryID := range steps {
+			outcomes[queryID], outcomes[queryID+":no_next_treatment_6m"], outcomes[queryID+":alive_12m"] = test.outcome, "too_few_sites", "too_few_sites"
+			if index >= test.firstIndex {
+				outcomes[queryID+":alive_12m"] = "taxane"
+			}
+		}
+		result := buildFrom(t, outcomes, true)
+		isAnnounced := strings.Contains(result.Summary.Cautions, "broader profile has figures for another outcome")
+		if actual := result.GetClosest().Answer.QueryID; actual != test.expected || isAnnounced != (actual != "q") || result.IsIncomplete {
+			t.Errorf("%+v: the closest answer is %s, with the cautions %q", test, actual, result.Summary.Cautions)
 		}
 	}
 }

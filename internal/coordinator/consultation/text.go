@@ -73,7 +73,7 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 			}
 		}
 	}
-	if others := c.Exact.Endpoints; !c.Exact.View.HasFigures() && others != nil && len(others.Rows) > 0 {
+	if !c.Exact.View.HasFigures() && c.Exact.hasFigures() {
 		cautions = append(cautions, "The exact profile has figures for another outcome.")
 	}
 	cautions = append(cautions, c.Notes...)
