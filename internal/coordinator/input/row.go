@@ -35,10 +35,23 @@ type RowResult struct {
 	correctionBytes int
 }
 
+// isExtentOfDisease reports whether stage is no stage group, but a term such as "metastatic" that can precede cancerType without changing it.
+func (p *Parser) isExtentOfDisease(stage, cancerType string) bool {
+	if _, err := notation.NormalizeStage(stage); err == nil {
+		return false
+	}
+	alone, aloneErr := notation.ParseDiagnosis(p.Definition.Vocabulary, cancerType)
+	joined, joinedErr := notation.ParseDiagnosis(p.Definition.Vocabulary, stage+" "+cancerType)
+	return aloneErr == nil && joinedErr == nil && joined.CancerType == alone.CancerType && slices.Equal(joined.Findings, alone.Findings)
+}
+
 // ParseRow checks each cell by itself, so that one error does not hide another.
 func (p *Parser) ParseRow(row Row) RowResult {
 	var result RowResult
 	tumor := profile.Profile{CancerType: normalizeCell(row.CancerType), Stage: strings.TrimSuffix(normalizeCell(row.Stage), ".")}
+	if p.isExtentOfDisease(tumor.Stage, tumor.CancerType) {
+		tumor.CancerType, tumor.Stage = tumor.Stage+" "+tumor.CancerType, ""
+	}
 	if tumor.CancerType != "" {
 		_, err := notation.ParseDiagnosis(p.Definition.Vocabulary, tumor.CancerType)
 		result.addError("cancer_type", err)
