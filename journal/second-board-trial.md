@@ -21,6 +21,19 @@ Every trial so far had found new misleading answers, so method 4 got one more be
 | CDS Hooks sent only the genes of a therapy's line | PD-L1-negative or a DPYD variant stayed at the hospital | It sends each finding that a rule of that cancer names |
 | Two verdicts on one page | The exact answer suggested a class on 25 patients, and the broader one nothing | A note says which to rely on |
 
+## The second pass
+
+The same model repeated its questions after those changes, so this is no estimate for new ones. It could ask 24 of 25, and found two misleading answers and one borderline.
+
+| answer | change |
+|---|---|
+| With an ejection fraction of 40%, HER2 therapy was barred, broadening dropped HER2, and taxanes were suggested | **The new rule had caused this.** A condition that bars a standard now makes it required, which escalates and keeps the finding matched |
+| A taxane or a fluoropyrimidine was suggested for mesothelioma | None. The demo's generator gives those classes to that cancer, and no rule bars a cytotoxic drug by cancer type |
+| The exact answer's suggestion stands above the note that doubts it | None |
+
+Forty-two further queries of invented cohorts, of kinds that other cancers had shown, found one more: `anti_vegf` led alone for a RET fusion, on courses with selpercatinib, which no default class names.
+It is now an add-on beside such drivers. Making it one in every lung cancer was built first, and would unrank it wherever records list one therapy a course.
+
 ## Rejected
 
 | option | why |

@@ -127,6 +127,10 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		assessment = Assessment{Standing: StandingOtherCancer, Note: e.describeOtherCancer()}
 	case available == 0:
 		assessment = Assessment{Standing: StandingNegativePredictor, Note: predictorNote}
+		// The tumor still calls for this standard, so another therapy's results are no substitute.
+		if _, isExcluded := e.findExclusion(); isExcluded && e.isPreferred {
+			assessment.RequiredFor = e.target.String()
+		}
 	default:
 		assessment = e.assessCohort()
 		if required, isUnmet := e.findUnmetResult(available, false); isUnmet && assessment.Standing.IsRankable() {
@@ -136,6 +140,9 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		}
 		if assessment.Standing.IsRankable() {
 			assessment.UnconfirmedFinding = e.findUnconfirmedFinding(available)
+		}
+		if exclusion, isExcluded := e.findExclusion(); isExcluded {
+			assessment.appendNote(fmt.Sprintf("Its results include %s, which is not for %s.", e.joinMemberNames(exclusion.covered), exclusion.Tumors))
 		}
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)
@@ -298,6 +305,14 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 func (e *evaluation) isInForce(predictor boundRule) bool {
 	isMatched := predictor.UnlessMatched && slices.ContainsFunc(e.patient.Biomarkers, predictor.namesFinding)
 	return predictor.appliesTo(e.patient) && e.isRowFor(predictor) && !isMatched && predictor.holdsInTherapy(e.therapy)
+}
+
+// findExclusion returns the first negative predictor by which the patient's own condition bars an indicated member.
+func (e *evaluation) findExclusion() (boundRule, bool) {
+	return findFirst(e.negativePredictors, func(r boundRule) bool {
+		return r.IsAboutPatient && r.covered&e.getIndicatedMembers() != 0 && e.isInForce(r) &&
+			(len(r.Findings) == 0 || slices.ContainsFunc(e.patient.findings, r.namesFinding))
+	})
 }
 
 // isMaintenance reports whether a negative predictor with IsMaintenance is the only one that bars the component.

@@ -36,7 +36,7 @@ func RateFindings(cancerType string, findings []profile.Biomarker, therapies []T
 				}
 				namesFinding := func(r boundRule) bool { return r.namesFinding(finding) && r.appliesTo(subject) }
 				relevance.IsNegativePredictor = relevance.IsNegativePredictor ||
-					slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool { return !r.IsAboutToxicity && namesFinding(r) })
+					slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool { return !r.IsAboutPatient && namesFinding(r) })
 				relevance.IsRequiredResult = relevance.IsRequiredResult || slices.ContainsFunc(c.requiredResults, namesFinding)
 			}
 		}

@@ -31,7 +31,7 @@ type rule struct {
 	IncludesWiderTypes  bool       `toml:"includes_wider_types"`
 	IsPreferred         bool       `toml:"is_preferred"`
 	IsFirstChoice       bool       `toml:"is_first_choice"`
-	IsAboutToxicity     bool       `toml:"is_about_toxicity"`
+	IsAboutPatient      bool       `toml:"is_about_patient"`
 	IsAddOn             bool       `toml:"is_add_on"`
 	IsAlone             bool       `toml:"is_alone"`
 	IsMaintenance       bool       `toml:"is_maintenance"`

@@ -228,3 +228,10 @@ func TestUsualAlterationThatSelectsNoTherapyIsNotAskedFor(t *testing.T) {
 	require.Equal(t, assessRow(profile.Profile{CancerType: "LUAD"}, "sotorasib").UnstatedFinding, "KRAS")
 	require.Equal(t, eligibility.AssessTherapies(profile.Profile{CancerType: "PAAD"}, []eligibility.Therapy{{Name: "kras_inhibitor", TargetGenes: []string{"KRAS"}}})[0].UnstatedFinding, "")
 }
+
+func TestNoteNamesTheInterchangeableDrugThatAConditionExcludes(t *testing.T) {
+	p := profile.Profile{CancerType: "BLCA", Qualifiers: []string{"cisplatin ineligible"}}
+	const expected = "Its results include cisplatin, which is not for patients who are ineligible for cisplatin."
+	require.Equal(t, assessRow(p, "platinum").Note, expected)
+	require.Equal(t, eligibility.AssessTherapies(p, []eligibility.Therapy{{Name: "platinum"}})[0].Note, expected)
+}

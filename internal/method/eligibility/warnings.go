@@ -66,7 +66,7 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
 	warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames)...)
 	untargeted = slices.DeleteFunc(untargeted, func(b profile.Biomarker) bool {
-		return isAboutToxicity(b) || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
+		return isAboutPatient(b) || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
 			return other.Gene == b.Gene && !slices.Contains(unselecting, other)
 		})
 	})
@@ -87,8 +87,8 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 	return warnings
 }
 
-func isAboutToxicity(b profile.Biomarker) bool {
-	return slices.ContainsFunc(loadRules().NegativePredictors, func(r *rule) bool { return r.IsAboutToxicity && r.namesFinding(b) })
+func isAboutPatient(b profile.Biomarker) bool {
+	return slices.ContainsFunc(loadRules().NegativePredictors, func(r *rule) bool { return r.IsAboutPatient && r.namesFinding(b) })
 }
 
 // listUnlistedStandards returns a warning for each of findings, which select no therapy of the network, that has an untried standard of care.

@@ -54,3 +54,11 @@ func TestAdjuvantRegimenDoesNotLead(t *testing.T) {
 		t.Errorf("the leading set is %q, expected nivolumab", actual)
 	}
 }
+
+// The partner of bevacizumab is no default class, so no packet names it.
+func TestAddOnDoesNotLeadOnAnUnlistedPartner(t *testing.T) {
+	regime := &regimenRegime{cancerType: "LUAD", arms: []treatmentArm{{"", "bevacizumab+selpercatinib", 1, 0.9}, {"", "carboplatin", 1, 0.45}, {"", "docetaxel", 1, 0.1}}}
+	if actual := drawLeadingSet(regime, profile.Profile{CancerType: "LUAD", Context: profile.SplitBiomarkers("RET:fusion")}); !slices.Equal(actual, []string{"platinum"}) {
+		t.Errorf("the leading set is %q, expected platinum", actual)
+	}
+}
