@@ -64,7 +64,7 @@ func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 	return steps
 }
 
-// isWholeReport reports whether p has several findings. A single one is what the clinician asks about, and stays matched unless it is a passenger.
+// isWholeReport reports whether p has several findings. A single one is what the clinician asks about, and stays matched unless it is a passenger or a test result.
 func isWholeReport(p profile.Profile) bool { return len(eligibility.ListDecisiveFindings(p)) > 1 }
 
 // relaxPassengers moves to the context each alteration that is no driver and that no clinical rule names.
@@ -145,7 +145,10 @@ func matchEquivalents(p *profile.Profile) (changes []string) {
 // relaxLastFinding moves the only biomarker to the context, unless it selects a therapy or defines a subtype. In a target gene,
 // a protein change that no standard of care names and that few patients have is more often a passenger than a driver.
 func (d *Definition) relaxLastFinding(p *profile.Profile) []string {
-	if len(p.Biomarkers) != 1 || !isWholeReport(*p) {
+	if len(p.Biomarkers) != 1 {
+		return nil
+	}
+	if isTestResult := p.CancerType != "" && profile.PredictiveMarkers[p.Biomarkers[0].Gene]; !isTestResult && !isWholeReport(*p) {
 		return nil
 	}
 	return d.unmatchFindings(p, isDispensableAlone)

@@ -23,6 +23,7 @@ func TestRelaxationsNeverReachAGeneOrAnOrgan(t *testing.T) {
 		{profile.Profile{CancerType: "BREAST", Biomarkers: []profile.Biomarker{{Gene: "ERBB2", Variant: "S310F"}, {Gene: "KRAS", Variant: "wildtype"}}}, "BREAST|ERBB2:S310F|| BREAST|||"},
 		{profile.Profile{CancerType: "PAAD", Biomarkers: splitList("KRAS:G12V TP53:R283P"), Line: 2}, "PAAD|KRAS:G12V||2 PAAD|||2 PAAD|||"},
 		{profile.Profile{CancerType: "PRAD", Biomarkers: splitList("ATM:R35* SPOP:F133L")}, "PRAD|ATM:R35*|| PRAD|ATM:truncating||"},
+		{profile.Profile{CancerType: "GB", Biomarkers: profile.SplitBiomarkers("MGMT:methylated")}, "GB|||"},
 		{profile.Profile{CancerType: "AML", Biomarkers: []profile.Biomarker{{Gene: "TP53", Variant: "R273H"}}}, "AML|||"},
 	} {
 		test.input.PriorTherapies = []string{"platinum"}
@@ -89,7 +90,7 @@ func TestRegimenLevelKeepsTheDecisiveCriterion(t *testing.T) {
 		{"PAAD", "KRAS G12D", "2", "KRAS:G12D 2+, 2+, KRAS:G12D"},
 		{"PAAD", "KRAS G12D", "1", "KRAS:G12D 0-1, KRAS:G12D"},
 		{"NSCLC", "EGFR L858R", "2", "EGFR:L858R 2+, EGFR:L858R"},
-		{"NSCLC", "PD-L1 TPS 70%", "2", "CD274:high 2+, CD274:high, CD274:positive"},
+		{"NSCLC", "PD-L1 TPS 70%", "2", "CD274:high 2+, CD274:high, CD274:positive, "},
 	} {
 		input := profile.Profile{CancerType: test.cancerType, Biomarkers: []profile.Biomarker{{Gene: test.report}}, ECOG: test.ecog, TherapyLevel: profile.LevelRegimen}
 		canonical, err := definition.NormalizeProfile(input, nil)

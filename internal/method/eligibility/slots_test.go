@@ -235,3 +235,11 @@ func TestNoteNamesTheInterchangeableDrugThatAConditionExcludes(t *testing.T) {
 	require.Equal(t, assessRow(p, "platinum").Note, expected)
 	require.Equal(t, eligibility.AssessTherapies(p, []eligibility.Therapy{{Name: "platinum"}})[0].Note, expected)
 }
+
+func TestEscalationWarnsOfNoTargetedTherapyOnlyForADriver(t *testing.T) {
+	p := profile.Profile{CancerType: "GB", Biomarkers: profile.SplitBiomarkers("TP53:R175H")}
+	require.Equal(t, strings.Contains(joinWarnings(p, eligibility.WarningNoTargetedTherapy), "TP53"), false)
+	require.Equal(t, strings.Contains(joinWarnings(p, eligibility.WarningNoTargetedTherapy, "temozolomide"), "TP53"), true)
+	p.Biomarkers = profile.SplitBiomarkers("FLT3:itd")
+	require.Equal(t, strings.Contains(joinWarnings(p, eligibility.WarningNoTargetedTherapy), "FLT3"), true)
+}

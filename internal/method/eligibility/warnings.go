@@ -66,7 +66,8 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
 	warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames)...)
 	untargeted = slices.DeleteFunc(untargeted, func(b profile.Biomarker) bool {
-		return isAboutPatient(b) || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
+		isMinorWithoutRanking := len(rankedNames) == 0 && !profile.IsDriverGene(b.Gene) && !IsTargetGene(therapies, b.Gene)
+		return isAboutPatient(b) || isMinorWithoutRanking || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
 			return other.Gene == b.Gene && !slices.Contains(unselecting, other)
 		})
 	})
