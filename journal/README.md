@@ -92,6 +92,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |
 | [An entry tier](entry-tier.md) | current |
 | [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
+| [The field layout at network version 4](field-layout.md) | current |
 | [One failure detector](failure-detector.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
