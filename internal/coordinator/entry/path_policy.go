@@ -16,6 +16,8 @@ const (
 	// A loss on one path doubles that number, up to maxProbationDoublings times.
 	minProbationQueries   = 6
 	maxProbationDoublings = 6
+	// congestionSampleCount is the number of responses over which the share of congested relays is averaged.
+	congestionSampleCount = 32
 )
 
 // lossHistory decides whether the links to the relays are reliable enough for one path. Its zero value is on probation.
@@ -23,7 +25,18 @@ type lossHistory struct {
 	// cleanQueries is the number of queries' worth of timely responses since the last loss.
 	cleanQueries  float64
 	doublingCount int
+	// congestedShare is the recent share of the responses that report a congested relay.
+	congestedShare float64
 }
+
+func (h *lossHistory) recordCongestionReport(isCongested bool) {
+	h.congestedShare -= h.congestedShare / congestionSampleCount
+	if isCongested {
+		h.congestedShare += 1.0 / congestionSampleCount
+	}
+}
+
+func (h *lossHistory) areMostRelaysCongested() bool { return h.congestedShare > 0.5 }
 
 func (h *lossHistory) getProbationQueries() float64 {
 	return float64(int(minProbationQueries) << h.doublingCount)
@@ -50,6 +63,7 @@ func (h *lossHistory) recordTimelyResponse(requestCount int) {
 // the other path has overtaken finds its query closed, so only the relay's silence shows its delay.
 func (m *Machine) recordPathQuality(source *RelayConn, response *wire.Response, now time.Duration) {
 	source.isSufficient, source.isCongested = response.IsSufficient, response.IsCongested
+	m.losses.recordCongestionReport(response.IsCongested)
 	if response.IsCongested { // Its delays are no losses.
 		return
 	}
@@ -70,7 +84,11 @@ func (m *Machine) recordPathQuality(source *RelayConn, response *wire.Response, 
 
 // usesOnePath reports whether the sites whose first path is relay get no second copy of a request.
 func (m *Machine) usesOnePath(relay *RelayConn) bool {
-	return relay.isCongested || relay.isSufficient && !m.losses.isOnProbation()
+	if m.losses.isOnProbation() {
+		// A few relays report congestion whenever their hosts are slow to schedule them. They lose packets like the others.
+		return relay.isCongested && m.losses.areMostRelaysCongested()
+	}
+	return relay.isCongested || relay.isSufficient
 }
 
 // shouldSendPlan reports whether a new query sends candidate, which is a plan of planned.
