@@ -78,12 +78,13 @@ func (s *Selection) GetRank() uint64 {
 	return (uint64(s.PatientCount)*maxRowCount+uint64(s.RowCount)+1)*slotCount - 1 - (uint64(s.Query.endpoint)*stratumCount + uint64(s.Query.stratum))
 }
 
-// ListSingles visits and returns the queries of part that have at most one biomarker.
-func (e *Enumerator) ListSingles(part Part, visit SelectionVisitor) []Selection {
+// ListSingles visits and returns the queries of part that have at most one biomarker. visit is a SelectionVisitor that
+// also receives the number of postings of their cancer type and biomarker, which bounds the work of Index.Match.
+func (e *Enumerator) ListSingles(part Part, visit func(selections []Selection, postingCount int)) []Selection {
 	e.singles = e.singles[:0]
 	for _, list := range part {
 		e.visitQuery(e.getQuery(list, 0), e.getPostings(list.postingList), func(selections []Selection) {
-			visit(selections)
+			visit(selections, int(list.end-list.start))
 			slices.SortFunc(selections, func(a, b Selection) int { return cmp.Compare(a.GetRank(), b.GetRank()) })
 			e.singles = append(e.singles, selections...)
 		})

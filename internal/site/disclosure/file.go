@@ -2,7 +2,6 @@ package disclosure
 
 import (
 	"bufio"
-	"compress/flate"
 	"crypto/hmac"
 	"encoding/gob"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/flate"
 
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/encryption"

@@ -17,6 +17,8 @@ const (
 	namedBroadCourseCount = 128
 	// maxCopiedRowCount is the size above which a set conflicts so rarely that the guard matches it again.
 	maxCopiedRowCount = 128
+	// minPreparedPostingCount is the length of a posting list from which matching one of its queries again takes longer than keeping the rows.
+	minPreparedPostingCount = 256
 	// A batch ends with the pair that reaches one of these sizes.
 	matchesPerBatch, rowsPerBatch = 64, 2048
 	singlesPerTask                = 1024
@@ -56,6 +58,24 @@ type matchBatch struct {
 	order   []rankedMatch
 	rows    []cohort.Row
 	tallies []byte
+}
+
+// takeMatches empties b, and returns its matches in memory of their own.
+func (b *matchBatch) takeMatches() []match {
+	matches, rows, tallies := slices.Clone(b.matches), slices.Clone(b.rows), slices.Clone(b.tallies)
+	for index := range matches {
+		m := &matches[index]
+		if m.rows != nil {
+			m.rows, rows = rows[:len(m.rows)], rows[len(m.rows):]
+		}
+		m.tally, tallies = tallies[:len(m.tally)], tallies[len(m.tally):]
+	}
+	b.clearMatches()
+	return matches
+}
+
+func (b *matchBatch) clearMatches() {
+	*b = matchBatch{b.matches[:0], b.order[:0], b.rows[:0], b.tallies[:0]}
 }
 
 type rankedMatch struct {
@@ -108,8 +128,8 @@ func (v *Version) decideReleases(ctx context.Context, g *guard, scopes cohort.Sc
 
 // visitMatches calls decideMatch for the queries of scope, in the order of priority, until ctx is done.
 func (v *Version) visitMatches(ctx context.Context, g *guard, scope cohort.Scope, decideMatch func(*match)) {
-	tasks, broadSingles := v.listMatchTasks(g, scope)
-	newWorker := func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, scope, broadSingles).runTask }
+	tasks, prepared := v.listMatchTasks(g, scope)
+	newWorker := func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, scope, prepared).runTask }
 	for batches := range parallel.MapInOrder(tasks, newWorker) {
 		if ctx.Err() != nil {
 			return
@@ -119,43 +139,45 @@ func (v *Version) visitMatches(ctx context.Context, g *guard, scope cohort.Scope
 			for _, entry := range batch.order {
 				decideMatch(&batch.matches[entry.index])
 			}
-			*batch = matchBatch{batch.matches[:0], batch.order[:0], batch.rows[:0], batch.tallies[:0]}
+			batch.clearMatches()
 			batchPool.Put(batch)
 		}
 	}
 }
 
-// listMatchTasks also returns the matches of the broad queries with at most one biomarker, by CourseHash.
+// preparedMatches holds matches by their CourseHash.
+type preparedMatches struct {
+	indexOf hashMap
+	matches []*match
+}
+
+// listMatchTasks also returns the matches of the queries with at most one biomarker that are broad or have a long posting list.
 // It prepares those while their rows are in the processor's cache, because their order of priority has no locality.
-func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTask, broadSingles map[uint64]*match) {
+func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTask, prepared *preparedMatches) {
 	type partResult struct {
 		singles []cohort.Selection
-		broad   []match
+		matches []match
 	}
 	var singles [][]cohort.Selection
-	parts, broadSingles := v.index.ListParts(scope), map[uint64]*match{}
+	parts, prepared := v.index.ListParts(scope), &preparedMatches{}
 	for result := range parallel.MapInOrder(parts, func() func(cohort.Part) partResult {
 		w := v.newMatchWorker(g, scope, nil)
-		var broad []match
-		var record []byte
 		return func(part cohort.Part) partResult {
-			broad = broad[:0]
-			partSingles := w.enumerator.ListSingles(part, func(selections []cohort.Selection) {
+			partSingles := w.enumerator.ListSingles(part, func(selections []cohort.Selection, postingCount int) {
 				for index := range selections {
-					if s := &selections[index]; s.RowCount >= broadCourseCount && w.recent.addHash(s.CourseHash) {
-						broad = append(broad, match{Selection: *s})
-						m := &broad[len(broad)-1]
-						record = w.summarizeRows(m, w.enumerator.GetRows(s), record[:0])
-						m.tally = slices.Clone(record)
+					s := &selections[index]
+					if isCostly := s.RowCount >= broadCourseCount || postingCount >= minPreparedPostingCount; isCostly && w.recent.addHash(s.CourseHash) {
+						w.addMatch(s, w.enumerator.GetRows(s))
 					}
 				}
 			})
-			return partResult{partSingles, slices.Clone(broad)}
+			return partResult{partSingles, w.batch.takeMatches()}
 		}
 	}) {
 		singles = append(singles, result.singles)
-		for index := range result.broad {
-			broadSingles[result.broad[index].CourseHash] = &result.broad[index]
+		for index := range result.matches {
+			prepared.indexOf.setValue(result.matches[index].CourseHash, uint32(len(prepared.matches)))
+			prepared.matches = append(prepared.matches, &result.matches[index])
 		}
 	}
 	for chunk := range slices.Chunk(v.index.SortSingles(singles), singlesPerTask) {
@@ -164,26 +186,26 @@ func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTas
 	for _, part := range parts {
 		tasks = append(tasks, matchTask{part: part})
 	}
-	return tasks, broadSingles
+	return tasks, prepared
 }
 
 // matchWorker prepares matches. It reads only immutable fields of guard. It receives
 // tasks in order, so the guard has decided on a repeated set at its first occurrence.
 type matchWorker struct {
-	version      *Version
-	guard        *guard
-	broadSingles map[uint64]*match
-	enumerator   *cohort.Enumerator
-	recent       recentHashes
-	scratch      Scratch
-	rows         []cohort.Row
-	batch        *matchBatch
+	version    *Version
+	guard      *guard
+	prepared   *preparedMatches
+	enumerator *cohort.Enumerator
+	recent     recentHashes
+	scratch    Scratch
+	rows       []cohort.Row
+	batch      *matchBatch
 	// prefetchSum keeps the compiler from removing the loads of the previous exceptions.
 	prefetchSum uint64
 }
 
-func (v *Version) newMatchWorker(g *guard, scope cohort.Scope, broadSingles map[uint64]*match) *matchWorker {
-	return &matchWorker{version: v, guard: g, broadSingles: broadSingles, enumerator: v.index.NewEnumerator(scope), batch: &matchBatch{}}
+func (v *Version) newMatchWorker(g *guard, scope cohort.Scope, prepared *preparedMatches) *matchWorker {
+	return &matchWorker{version: v, guard: g, prepared: prepared, enumerator: v.index.NewEnumerator(scope), batch: &matchBatch{}}
 }
 
 func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
@@ -200,12 +222,11 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 		}
 	}
 	for index := range task.singles {
-		if s := &task.singles[index]; s.RowCount >= broadCourseCount {
-			w.batch.matches = append(w.batch.matches, *w.broadSingles[s.CourseHash])
-			w.batch.matches[len(w.batch.matches)-1].Query = s.Query
-		} else if w.recent.addHash(s.CourseHash) {
-			w.rows = w.version.index.Match(w.rows[:0], s.Query)
-			w.addMatch(s, w.rows)
+		w.prefetchSum += w.prepared.indexOf.prefetchSlot(task.singles[index].CourseHash)
+	}
+	for index := range task.singles {
+		if s := &task.singles[index]; w.recent.addHash(s.CourseHash) || needsTally(s) {
+			w.addSingleMatch(s)
 		}
 		finishGroup(matchesPerBatch)
 	}
@@ -220,6 +241,16 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 	})
 	finishGroup(1)
 	return batches
+}
+
+func (w *matchWorker) addSingleMatch(s *cohort.Selection) {
+	if index, isPrepared := w.prepared.indexOf.getValue(s.CourseHash); isPrepared {
+		w.batch.matches = append(w.batch.matches, *w.prepared.matches[index])
+		w.batch.matches[len(w.batch.matches)-1].Query = s.Query
+	} else {
+		w.rows = w.version.index.Match(w.rows[:0], s.Query)
+		w.addMatch(s, w.rows)
+	}
 }
 
 func (w *matchWorker) addPairMatches(selections []cohort.Selection) {
