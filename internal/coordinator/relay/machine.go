@@ -49,6 +49,7 @@ type Machine struct {
 	// active holds the scatters that have a timer, oldest first. free holds closed ones, for their buffers.
 	active, free []*scatter
 	rounds
+	deferredResponses
 	recovery
 	message wire.MessageBuffer
 	// prefetchSum keeps the compiler from removing the loads of prefetchScatters.
@@ -77,7 +78,7 @@ type target struct {
 func NewMachine(settings Settings) *Machine {
 	return &Machine{
 		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definitions.GetRequiredID()}),
-		scatters: make([]*scatter, maxScatterCount), oldestID: 1,
+		scatters: make([]*scatter, maxScatterCount), oldestID: 1, deferredResponses: deferredResponses{flushAt: Never},
 		rounds: rounds{sendAt: Never, passAt: Never, wakeAt: Never, roundInterval: settings.MinRoundInterval, spareCredit: settings.SecondPathRate},
 	}
 }

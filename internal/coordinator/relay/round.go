@@ -126,8 +126,11 @@ func (m *Machine) Tick(now time.Duration) {
 	} else if m.RequestCount > previousCount {
 		m.nextRoundAt, m.earliestPassAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now), now+max(m.roundInterval/2, m.MinRoundInterval)
 	}
+	if now >= m.flushAt {
+		m.flushResponses(now)
+	}
 	m.passAt = m.planPass(retransmitAt)
-	m.sendAt, m.wakeAt = sendAt, min(checkAt, m.passAt, max(sendAt, m.nextRoundAt))
+	m.sendAt, m.wakeAt = sendAt, min(checkAt, m.passAt, m.flushAt, max(sendAt, m.nextRoundAt))
 }
 
 // planPass returns passAt for retransmissions that are due from retransmitAt on.
@@ -155,7 +158,7 @@ func (m *Machine) advanceScatter(s *scatter, isRound bool, now time.Duration) {
 	}
 	// A timer means that a site is overdue, and the other path may have its reply.
 	if now > s.sentAt || s.awaitedCount == 0 {
-		m.respond(s, now)
+		m.respondOrDefer(s, now)
 	}
 	// Tick frees a scatter without pending sites, so its slot must be empty by then.
 	if now >= s.deadline || s.pendingCount == 0 {

@@ -1,14 +1,11 @@
 package relay
 
 import (
-	"cmp"
-	"encoding/binary"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -24,9 +21,10 @@ type scatter struct {
 	isSufficient bool
 	body         []byte
 	targets      []target
-	// states follows targets. awaitedCount counts those with ItemNone, and pendingCount those without a final status.
-	states                     []targetState
-	awaitedCount, pendingCount int
+	// states follows targets. awaitedCount counts those with ItemNone, lateCount those that are late or suspected,
+	// and pendingCount those without a final status.
+	states                                []targetState
+	awaitedCount, lateCount, pendingCount int
 
 	tokens evidence.TokenPair
 	// boundTargets is nil after the first response.
@@ -35,6 +33,10 @@ type scatter struct {
 	lookup *coverage.Lookup
 	// items are those of the next response.
 	items []byte
+	// The last response was sent in reportedStage at respondedAt. isResponseDeferred is set while the scatter is in Machine.deferredIDs.
+	reportedStage      stage
+	respondedAt        time.Duration
+	isResponseDeferred bool
 
 	startedAt, deadline time.Duration
 	// sentAt is the time of the first requests, or 0 before them.
@@ -63,14 +65,22 @@ func isFinal(status wire.ItemKind) bool {
 	return status == wire.ItemReply || status == wire.ItemTimeout || status == wire.ItemShed || status == wire.ItemExpired
 }
 
+func isLate(status wire.ItemKind) bool {
+	return status == wire.ItemLate || status == wire.ItemSuspected
+}
+
 // setStatus changes a status that is not final to one other than ItemNone.
 func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 	if state.status == wire.ItemNone {
 		s.awaitedCount--
+	} else if isLate(state.status) {
+		s.lateCount--
 	}
 	state.status = status
 	if isFinal(status) {
 		s.pendingCount--
+	} else if isLate(status) {
+		s.lateCount++
 	}
 }
 
@@ -139,6 +149,9 @@ func (m *Machine) closeExpired(now time.Duration) {
 			if s.isActive || now < s.deadline {
 				return
 			}
+			if s.isResponseDeferred {
+				m.respond(s, now)
+			}
 			m.closeScatter(s)
 		}
 	}
@@ -202,75 +215,9 @@ func (m *Machine) addReply(s *scatter, source *Stream, position int, message []b
 		state.reportedBound = wire.ItemBound
 	}
 	if s.awaitedCount == 0 {
-		m.respond(s, now)
+		m.respondOrDefer(s, now)
 	}
 	if s.pendingCount == 0 {
 		m.closeScatter(s)
 	}
-}
-
-// respond sends the entry what it has not been sent yet.
-func (m *Machine) respond(s *scatter, now time.Duration) {
-	m.appendStatuses(s)
-	if len(s.items) > 0 {
-		for index := range s.boundTargets {
-			m.appendBound(s, len(s.targets)+index, &s.boundTargets[index])
-		}
-		s.boundTargets = nil
-		m.sendResponse(s, now)
-	}
-}
-
-// appendStatuses adds the changed statuses to s.items, and the bound of each site that has a status but no packet.
-// Once most sites have replied it adds the bounds of the others, with which the entry can close without them.
-func (m *Machine) appendStatuses(s *scatter) {
-	hasOnlyStragglers := s.tokens.IsComplete() && 2*s.awaitedCount < len(s.states)
-	for position := range s.states {
-		state := &s.states[position]
-		if state.status != state.reportedStatus {
-			s.items, state.reportedStatus = wire.AppendItem(s.items, position, state.status, nil), state.status
-		}
-		canImprove := state.reportedBound == wire.ItemNone || state.reportedBound == wire.ItemCoarseBound && s.tokens.IsComplete()
-		if canImprove && (state.status != wire.ItemNone || s.mode == wire.ModeBounds || hasOnlyStragglers) {
-			state.reportedBound = cmp.Or(m.appendBound(s, position, &s.targets[position]), state.reportedBound)
-		}
-	}
-}
-
-// appendBound returns the kind of the item. It adds none unless the relay holds the catalog that is in the entry's roster.
-func (m *Machine) appendBound(s *scatter, position int, site *target) wire.ItemKind {
-	catalog := m.catalogs[coverage.Key{SiteName: site.name, CatalogDigest: site.catalogDigest}]
-	if catalog == nil {
-		return wire.ItemNone
-	}
-	if s.lookup == nil {
-		request, _ := wire.ParseRequestBody(s.body)
-		requested, err := profile.ParseKey(string(request.ProfileKey))
-		definition := m.Definitions.Find(request.Definition)
-		if err != nil || definition == nil {
-			return wire.ItemNone
-		}
-		s.lookup = coverage.NewLookup(requested, definition)
-	}
-	bound, isTight := catalog.GetBound(s.lookup, &s.tokens)
-	kind := wire.ItemCoarseBound
-	if isTight {
-		kind = wire.ItemBound
-	}
-	var encoded [binary.MaxVarintLen32]byte
-	s.items = wire.AppendItem(s.items, position, kind, binary.AppendUvarint(encoded[:0], uint64(bound)))
-	return kind
-}
-
-func (m *Machine) sendResponse(s *scatter, now time.Duration) {
-	if entry := s.entry; entry.roundInterval != m.roundInterval {
-		entry.roundInterval = m.roundInterval
-		entry.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(m.roundInterval-m.MinRoundInterval, len(m.entries), 0)))
-	}
-	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
-		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
-		IsSufficient: s.isSufficient, IsCongested: m.isCongested(),
-		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, HoldTime: max(s.sentAt-s.startedAt, 0), Items: s.items,
-	}))
-	s.items = s.items[:0]
 }

@@ -1,0 +1,27 @@
+# Responses for each gather
+
+## Problem
+
+On [separate machines](growth-on-separate-machines.md), a relay and an entry exchanged about 8 TCP segments for each query. One gather and one response need 4, with their acknowledgements.
+The simulation showed exactly one response for each gather, because it has no stalled replies and no jitter. So a scratch build logged the responses of every 50th gather.
+
+200 sites in 15 regions on 16 cores of a busy machine, one cold run of 8 s per row. Cells are shares of the gathers, in percent.
+
+| queries/s | 1 response | 2 | 3 or 4 | 5 or more |
+|---|---|---|---|---|
+| 200 | 81 | 15 | 3 | 1 |
+| 3,800 | 79 | 13 | 7 | 2 |
+| 11,000 offered | 67 | 12 | 8 | 12 |
+
+A relay whose core was short found all of its sites late. It then sent a response for each site that became late, and another for each reply: up to 18 for 14 sites.
+So the busiest relay did the most extra work, and each response also woke its query at the entry.
+
+## Decision
+
+A gather has four stages: most sites lack a status; few do; all have one; none is late. Only a new stage can let the entry close a query in its first round, so it is reported at once.
+So is a change that follows a quarter of a round without a response. The others wait for one flush of the whole relay, at most a quarter of a round later: 2.5 ms at the peak.
+
+| option | result |
+|---|---|
+| one response per round | Not built. The reply to a retransmission would wait for up to a round, and nearly every query has one. |
+| deferring also the first late reply | One response less for each burst of late replies, but a query that waits for one of two paused sites gets its reply later. |
