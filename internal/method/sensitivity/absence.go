@@ -24,10 +24,9 @@ func summarizePractice(sites []evidence.SiteResult) (p practice) {
 		p.packetCount++
 		p.noisyPacketCount += float64(min(packet.NoiseVariance, 1))
 		p.patientCount += float64(packet.PatientCount)
+		// No processor could predict a branch on whether a site has given a therapy.
 		for therapy, responders := range packet.Responders {
-			if responders+packet.NonResponders[therapy] > 0 {
-				p.prescriberPatients[therapy] += int64(packet.PatientCount)
-			}
+			p.prescriberPatients[therapy] += int64(min(max(responders+packet.NonResponders[therapy], 0), 1) * packet.PatientCount)
 		}
 	}
 	return p

@@ -13,8 +13,7 @@ import (
 // Let q bound the probability of those counts. If a group of k counts only when C(n, k)·q^(k−1) is below
 // sharedPatientsRisk, then n independent sites have such a group of k with less than that probability.
 func countImprobablyEqual(packets []*evidence.Packet) (largestSize int) {
-	exactPackets := slices.DeleteFunc(slices.Clone(packets), func(packet *evidence.Packet) bool { return packet.NoiseVariance != 0 })
-	for packet, size := range countEqualPackets(exactPackets) {
+	for packet, size := range countEqualPackets(listPossiblyEqual(packets)) {
 		probability, risk := boundPacketProbability(packet), float64(len(packets))
 		for count := 2; count <= size; count++ {
 			risk = float64(float64(risk*probability)*float64(len(packets)-count+1)) / float64(count)
@@ -24,6 +23,27 @@ func countImprobablyEqual(packets []*evidence.Packet) (largestSize int) {
 		}
 	}
 	return largestSize
+}
+
+// listPossiblyEqual returns the packets without noise whose counts have the hash of another one's. Sorting all of them would cost several times as much.
+func listPossiblyEqual(packets []*evidence.Packet) (candidates []*evidence.Packet) {
+	const hashBitCount, multiplier = 13, 0x9e3779b1
+	var occurrenceCounts [1 << hashBitCount]uint8
+	hashes := make([]uint16, len(packets))
+	for index, packet := range packets {
+		hash := uint32(packet.PatientCount)
+		for therapy, responders := range packet.Responders {
+			hash = (hash + uint32(responders)<<8 + uint32(packet.NonResponders[therapy])) * multiplier
+		}
+		hashes[index] = uint16(hash >> (32 - hashBitCount))
+		occurrenceCounts[hashes[index]] = min(occurrenceCounts[hashes[index]]+1, 2)
+	}
+	for index, packet := range packets {
+		if occurrenceCounts[hashes[index]] > 1 && packet.NoiseVariance == 0 {
+			candidates = append(candidates, packet)
+		}
+	}
+	return candidates
 }
 
 // countEqualPackets returns, for each group of packets with equal patient and outcome counts, one packet and its size. It reorders packets.
