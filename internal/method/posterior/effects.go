@@ -21,6 +21,8 @@ type effectFit struct {
 	// factor is the Cholesky factor of the posterior precision. Like solution, it has the therapies and then the groups.
 	factor   matrix
 	solution []float64
+	// inverseColumns is scratch space of setEffectPrior.
+	inverseColumns matrix
 }
 
 // fitEffects estimates both variances, and then takes Newton steps on m.logOdds.
@@ -30,6 +32,7 @@ func fitEffects(m *model, shifts *shiftFit) *effectFit {
 		model: m, shifts: shifts, responses: m.newCellMatrix(), variances: m.newCellMatrix(), precisions: m.newCellMatrix(),
 		effectTails: make([]float64, len(m.therapies)), tailErrors: make([]float64, len(m.therapies)), interactionTails: m.newCellMatrix(),
 		priorScore: make([]float64, len(m.therapies)), factor: newMatrix(size, size), solution: make([]float64, size),
+		priorPrecision: newMatrix(len(m.therapies), len(m.therapies)), inverseColumns: newMatrix(len(m.therapies), len(m.therapies)),
 	}
 	if len(m.groups) > 1 {
 		f.interactionVariance = f.estimateInteractionVariance()
@@ -139,7 +142,7 @@ func (f *effectFit) setEffectPrior(effectVariance float64) {
 		factor[index][index] += effectVariance + f.effectTails[index]
 	}
 	factor.factorize(effectVariance)
-	f.priorPrecision = factor.computeInverse()
+	factor.computeInverse(f.priorPrecision, f.inverseColumns)
 	for index, row := range f.priorPrecision {
 		f.priorScore[index] = computeDot(row, f.shifts.means)
 	}

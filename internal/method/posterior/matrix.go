@@ -80,9 +80,8 @@ func (m matrix) solveUpper(vector []float64) {
 	}
 }
 
-// computeInverse returns the inverse of the factorized matrix.
-func (m matrix) computeInverse() matrix {
-	columns, inverse := newMatrix(len(m), len(m)), newMatrix(len(m), len(m))
+// computeInverse sets inverse to that of the factorized matrix. It overwrites columns. Both have the size of m.
+func (m matrix) computeInverse(inverse, columns matrix) {
 	for index, column := range columns {
 		column[index] = 1 / m[index][index]
 		for row := index + 1; row < len(m); row++ {
@@ -97,5 +96,4 @@ func (m matrix) computeInverse() matrix {
 			}
 		}
 	}
-	return inverse
 }
