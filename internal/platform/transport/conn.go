@@ -73,6 +73,8 @@ type Conn struct {
 	pacing     Pacing
 	cause      error
 	sentParts  dictionary
+	// lastBatchBytes is the size of the last write.
+	lastBatchBytes int
 }
 
 func newConn(stream *tls.Conn, peer Identity, certificate *x509.Certificate) *Conn {
@@ -139,7 +141,8 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 		c.signalWriter()
 	}
 	c.heartbeat.expectsResponse = true
-	if len(parts) > 1 && len(parts) <= maxPartCount && kind < kindHeartbeat && len(c.queue)+length < maxDictionaryQueueBytes {
+	isSmallBatch := len(c.queue)+length < maxDictionaryQueueBytes && c.lastBatchBytes < largeBatchBytes
+	if isSmallBatch && len(parts) > 1 && len(parts) <= maxPartCount && kind < kindHeartbeat {
 		c.queue = c.sentParts.appendFrame(c.queue, kind, parts)
 		return nil
 	}
@@ -204,6 +207,7 @@ func (c *Conn) writeFrames() {
 		c.mutex.Lock()
 		batch, c.queue = c.heartbeat.appendDueFrame(c.queue), batch[:0]
 		pacing, isClosed := c.pacing, c.cause != nil
+		c.lastBatchBytes = len(batch)
 		c.mutex.Unlock()
 		if isClosed {
 			return

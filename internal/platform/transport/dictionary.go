@@ -32,6 +32,8 @@ const (
 	// maxDictionaryQueueBytes is the size of a batch beyond which messages are sent whole. Batches are
 	// that large only near capacity, where the dictionary's cache misses cost more than the bytes.
 	maxDictionaryQueueBytes = 1 << 10
+	// After a batch of largeBatchBytes, all of the next one is sent whole, because its first kilobyte would save little.
+	largeBatchBytes = 4 * maxDictionaryQueueBytes
 )
 
 var partSeed = maphash.MakeSeed()
