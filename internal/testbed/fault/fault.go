@@ -15,6 +15,9 @@ import (
 // maxDelayedWrites bounds the writes in flight on one connection; Write blocks beyond it.
 const maxDelayedWrites = 512
 
+// The spare buffers cover the writes that a paced connection has in flight, but no catalog.
+const maxSpareBufferCount, maxSpareBufferBytes = 4, 128 << 10
+
 // NewReplyDelay returns a function that returns duration with the given
 // probability, independently for each call, and 0 otherwise.
 func NewReplyDelay(probability float64, duration time.Duration) func() time.Duration {
@@ -54,18 +57,19 @@ type delayedWrite struct {
 	dueAt time.Time
 }
 
-// delayedConn wakes one goroutine once for each write, and reuses a buffer, so that it adds little to a benchmark's CPU time.
+// delayedConn wakes one goroutine once for each write, and reuses its buffers, so that it adds little to a benchmark's CPU time.
 type delayedConn struct {
 	net.Conn
 	delay time.Duration
 	// timer fires when the first of writes is due, and after Close.
 	timer *time.Timer
 
-	mutex       sync.Mutex
-	hasRoom     sync.Cond
-	writes      []delayedWrite
-	spareBuffer []byte
-	isClosed    bool
+	mutex   sync.Mutex
+	hasRoom sync.Cond
+	writes  []delayedWrite
+	// spareBuffers holds up to maxSpareBufferCount buffers of delivered writes.
+	spareBuffers [][]byte
+	isClosed     bool
 }
 
 func (c *delayedConn) Write(data []byte) (int, error) {
@@ -77,7 +81,11 @@ func (c *delayedConn) Write(data []byte) (int, error) {
 	if c.isClosed {
 		return 0, net.ErrClosed
 	}
-	c.writes, c.spareBuffer = append(c.writes, delayedWrite{append(c.spareBuffer[:0], data...), time.Now().Add(c.delay)}), nil
+	var buffer []byte
+	if last := len(c.spareBuffers) - 1; last >= 0 {
+		buffer, c.spareBuffers = c.spareBuffers[last], c.spareBuffers[:last]
+	}
+	c.writes = append(c.writes, delayedWrite{append(buffer, data...), time.Now().Add(c.delay)})
 	if len(c.writes) == 1 {
 		c.timer.Reset(c.delay)
 	}
@@ -101,7 +109,10 @@ func (c *delayedConn) deliverWrites() {
 			c.mutex.Unlock()
 			return
 		}
-		c.spareBuffer, data = data, c.writes[0].data
+		if len(c.spareBuffers) < maxSpareBufferCount && cap(data) <= maxSpareBufferBytes {
+			c.spareBuffers = append(c.spareBuffers, data[:0])
+		}
+		data = c.writes[0].data
 		c.writes = slices.Delete(c.writes, 0, 1)
 		if len(c.writes) > 0 {
 			c.timer.Reset(time.Until(c.writes[0].dueAt))
