@@ -80,8 +80,8 @@ type RelayConn struct {
 	lastScatterID uint64
 	// wasResponsive is isResponsive when the routes were built.
 	wasResponsive bool
-	// roundInterval is that of the last response, linkInterval that of the sender's pacing, and slack that of the last planned request.
-	roundInterval, linkInterval, slack time.Duration
+	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
+	roundInterval, slack time.Duration
 	// startInterval is the length of the first rounds of a large network, until a response gives the actual one.
 	startInterval time.Duration
 	// isInLargeNetwork is set if the rounds are long at any load, because of the number of sites.
@@ -196,25 +196,15 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		source.unansweredSince, source.respondedAt, source.lacksSpareCredit = 0, now, !response.HasSpareCredit
 		source.startInterval = 0
 		m.rerouteBudget.RecordResponse()
-		m.paceLink(source, &response)
+		if response.RoundInterval != source.roundInterval {
+			source.roundInterval = response.RoundInterval
+			source.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(response.RoundInterval, m.entryCount, m.getLead(source))))
+		}
 		if q := m.queries[response.QueryID]; q != nil {
 			return m.addResponse(q, source, &response, now)
 		}
 	}
 	return nil
-}
-
-// paceLink sets the time between the writes to relay from its response.
-func (m *Machine) paceLink(relay *RelayConn, response *wire.Response) {
-	interval := wire.GetLinkInterval(response.RoundInterval, m.entryCount, m.getLead(relay))
-	if response.IsSaturated {
-		interval = wire.GetSaturatedLinkInterval(response.RoundInterval, m.getLead(relay))
-	}
-	relay.roundInterval = response.RoundInterval
-	if interval != relay.linkInterval {
-		relay.linkInterval = interval
-		relay.sender.SetPacing(wire.NewPacing(interval))
-	}
 }
 
 func (m *Machine) hasSpareCredit(now time.Duration) bool {

@@ -16,9 +16,6 @@ const (
 	// A busy network is congested from congestedLoad, or if the median reply queues for congestedDelay. Losses delay only a few replies.
 	congestedLoad  = 240_000
 	congestedDelay = 6 * time.Millisecond
-	// From saturatedLoad, which is 2,500 queries/s to 400 sites, the links of minSaturatingEntryCount or more entries are a large part of the work.
-	saturatedLoad           = 1_000_000
-	minSaturatingEntryCount = 30
 	// Rounds last referenceInterval at referenceLoad. They grow with the square root of the load, in
 	// steps of intervalStep, which minimizes the sum of the cost of the writes and that of the wait.
 	referenceLoad     = 60_000
@@ -82,11 +79,6 @@ func (l *networkLoad) countQueries(duration time.Duration) float64 {
 // isExcessive reports whether the load is too high for second copies.
 func (l *networkLoad) isExcessive() bool {
 	return l.requestsPerSecond >= congestedLoad || l.excessRequestCount > maxBurstExcess+float64(l.siteCount)
-}
-
-// isSaturated returns wire.Response.IsSaturated.
-func (m *Machine) isSaturated() bool {
-	return m.load.requestsPerSecond >= saturatedLoad && len(m.entries) >= minSaturatingEntryCount
 }
 
 // isCongested returns wire.Response.IsCongested.

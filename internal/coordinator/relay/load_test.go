@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -112,25 +111,4 @@ func TestSkippedRequestIsRetransmittedWithinALongRound(t *testing.T) {
 		t.Errorf("%d retransmissions, %v after the request, expected one in the middle of the round", f.RetransmissionCount, nextWriteAt-skippedAt)
 	}
 	f.requireStatus(gathers[skippedID-1], 0, wire.ItemReply, 200*time.Millisecond)
-}
-
-func TestOnlySaturatedLinksSpendTheLeadOfTheirRelay(t *testing.T) {
-	for _, test := range []struct {
-		entryCount, rate int
-		expected         bool
-	}{{60, 4000, true}, {60, 200, false}, {10, 4000, false}} {
-		f := newFixture(t)
-		for range test.entryCount - 1 {
-			f.AddEntry(&fakeSender{onSend: func(transport.Kind, []byte) {}})
-		}
-		site := f.attachSite("a", 1)
-		site.onRequest = func(id uint64) { site.sendReply(id, time.Millisecond) }
-		f.rosterSize, f.slack = 400, 70*time.Millisecond
-		gathers := f.sendLoad("a", test.rate, time.Second/time.Duration(test.rate))
-		f.advanceTime(siteRoundTrip)
-		isSaturated, interval := gathers[len(gathers)-1].responses[0].IsSaturated, f.entry.sender.(*fakeSender).pacing.Interval
-		if isSaturated != test.expected || (interval >= f.slack) != test.expected {
-			t.Errorf("%+v: IsSaturated is %t, and the link's interval %v", test, isSaturated, interval)
-		}
-	}
 }

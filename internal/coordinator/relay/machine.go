@@ -63,8 +63,8 @@ type EntryConn struct {
 	plans, boundPlans [wire.PlanSlotCount][]target
 	// rosterSizes holds the RosterSize of each slot.
 	rosterSizes [wire.PlanSlotCount]uint32
-	// linkInterval is that of the sender's pacing, and slack that of the last gather on the first path.
-	linkInterval, slack time.Duration
+	// roundInterval is that of the sender's pacing.
+	roundInterval time.Duration
 }
 
 // target is a site of a plan.

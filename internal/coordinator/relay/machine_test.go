@@ -55,7 +55,6 @@ type sentGather struct {
 type fakeSender struct {
 	onSend     func(kind transport.Kind, payload []byte)
 	closeCause error
-	pacing     transport.Pacing
 }
 
 func (s *fakeSender) Send(kind transport.Kind, parts ...[]byte) error {
@@ -63,7 +62,7 @@ func (s *fakeSender) Send(kind transport.Kind, parts ...[]byte) error {
 	return nil
 }
 
-func (s *fakeSender) SetPacing(pacing transport.Pacing) { s.pacing = pacing }
+func (s *fakeSender) SetPacing(transport.Pacing) {}
 
 func (s *fakeSender) Close(cause error) { s.closeCause = cause }
 

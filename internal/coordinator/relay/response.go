@@ -131,22 +131,14 @@ func (m *Machine) appendBound(s *scatter, position int, site *target) wire.ItemK
 	return kind
 }
 
-// getLinkInterval returns the time between the writes to entry. It is 0 with the shortest rounds.
-func (m *Machine) getLinkInterval(entry *EntryConn) time.Duration {
-	if m.isSaturated() {
-		return wire.GetSaturatedLinkInterval(m.roundInterval-m.MinRoundInterval, entry.slack)
-	}
-	return wire.GetLinkInterval(m.roundInterval-m.MinRoundInterval, len(m.entries), 0)
-}
-
 func (m *Machine) sendResponse(s *scatter, now time.Duration) {
-	if entry, interval := s.entry, m.getLinkInterval(s.entry); entry.linkInterval != interval {
-		entry.linkInterval = interval
-		entry.sender.SetPacing(wire.NewPacing(interval))
+	if entry := s.entry; entry.roundInterval != m.roundInterval {
+		entry.roundInterval = m.roundInterval
+		entry.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(m.roundInterval-m.MinRoundInterval, len(m.entries), 0)))
 	}
 	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
 		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
-		IsSufficient: s.isSufficient, IsCongested: m.isCongested(), IsSaturated: m.isSaturated(),
+		IsSufficient: s.isSufficient, IsCongested: m.isCongested(),
 		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, HoldTime: max(s.sentAt-s.startedAt, 0), Items: s.items,
 	}))
 	s.items = s.items[:0]

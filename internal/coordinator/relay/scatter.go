@@ -89,9 +89,6 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
 	m.load.recordGather(source.rosterSizes[gather.Slot], now)
 	m.updateRoundInterval()
-	if gather.Slot == wire.SlotFirstPath {
-		source.slack = gather.Slack
-	}
 	targets := source.plans[gather.Slot]
 	if hasSpareCredit && gather.Slot != wire.SlotSingleUse && areMostRepliesLate(targets, now) {
 		m.spareCredit, hasSpareCredit = 0, false

@@ -215,8 +215,6 @@ type Response struct {
 	IsSufficient bool
 	// IsCongested is set while a second path would delay the replies by more than lost packets do.
 	IsCongested bool
-	// IsSaturated is set while the rounds need no Slack and the links' writes are many, so that those should use GetSaturatedLinkInterval.
-	IsSaturated bool
 	// RoundInterval is the time between the relay's writes, which more frequent gathers would not shorten.
 	RoundInterval time.Duration
 	// Elapsed is how long the relay has had the Gather, and HoldTime the part of that before its round.
@@ -227,7 +225,7 @@ type Response struct {
 
 // AppendResponse appends the encoding of response.
 func AppendResponse(buffer []byte, response *Response) []byte {
-	flags := encodeFlag(response.HasSpareCredit) | encodeFlag(response.IsSufficient)<<1 | encodeFlag(response.IsCongested)<<2 | encodeFlag(response.IsSaturated)<<3
+	flags := encodeFlag(response.HasSpareCredit) | encodeFlag(response.IsSufficient)<<1 | encodeFlag(response.IsCongested)<<2
 	for _, number := range [...]uint64{
 		response.QueryID, response.RequestIndex, response.ScatterID, flags,
 		uint64(response.RoundInterval.Milliseconds()), uint64(response.Elapsed.Milliseconds()), uint64(response.HoldTime.Milliseconds()),
@@ -242,7 +240,7 @@ func ParseResponse(payload []byte) (Response, error) {
 	reader := varint.NewReader(payload)
 	response := Response{QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), ScatterID: reader.ReadUint()}
 	flags := reader.ReadUint()
-	response.HasSpareCredit, response.IsSufficient, response.IsCongested, response.IsSaturated = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	response.HasSpareCredit, response.IsSufficient, response.IsCongested = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	response.RoundInterval, response.Elapsed = readInterval(&reader), time.Duration(reader.ReadUint())*time.Millisecond
 	response.HoldTime, response.Items = readInterval(&reader), reader.ReadBytes()
 	return response, skipUnknownFields(&reader)
@@ -317,12 +315,6 @@ func readInterval(reader *varint.Reader) time.Duration {
 // NewPacing returns the pacing of a relay's rounds, and of the writes between it and an entry.
 func NewPacing(roundInterval time.Duration) transport.Pacing {
 	return transport.Pacing{Interval: roundInterval, Burst: 2}
-}
-
-// GetSaturatedLinkInterval replaces GetLinkInterval while Response.IsSaturated is set. The two directions together
-// delay a query by lead on average. See journal/saturated-coordinators.md.
-func GetSaturatedLinkInterval(roundInterval, lead time.Duration) time.Duration {
-	return roundInterval + lead
 }
 
 // GetLinkInterval returns the time between the writes on a connection between a relay and one of entryCount entries.
