@@ -88,6 +88,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [One path while nothing is lost](adaptive-paths.md) | current |
 | [The cost of a query: wake-ups, cold memory and fsyncs](batching.md) | current |
 | [Rounds, timeouts and bounds: the last 100 ms](round-slack.md) | current |
+| [What a saturated coordinator spends](saturated-coordinators.md) | current |
 | [Responses for each gather](relay-responses.md) | current |
 | [Standby stream to the backup region](standby-stream.md) | current |
 | [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |

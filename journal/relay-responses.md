@@ -19,9 +19,25 @@ So the busiest relay did the most extra work, and each response also woke its qu
 ## Decision
 
 A gather has four stages: most sites lack a status; few do; all have one; none is late. Only a new stage can let the entry close a query in its first round, so it is reported at once.
-So is a change that follows a quarter of a round without a response. The others wait for one flush of the whole relay, at most a quarter of a round later: 2.5 ms at the peak.
+Other responses are a quarter of a round apart, which is 2.5 ms at the peak, or an eighth of the gather's age, up to 25 ms. A change after a longer silence is reported at once.
 
-| option | result |
+The age came from the field layout. With slow disks at a fifth of the sites, a query had 110 to 140 responses instead of 45, and their replies were further apart than a short round.
+That run was not repeated for this entry. In `TestLateRepliesShareResponses`, 20 late replies within 20 ms take 2 responses instead of 20.
+
+## Gain by itself
+
+400 sites on 32 cores, cold, 8 s per run, with an earlier version that ignored the age. Cells count the queries that were answered within 3 s; the answers were not checked.
+
+| load | each change at once | shared responses |
+|---|---|---|
+| 48,000 at 6,000/s | 33,780; 33,190 | 33,922; 35,030 |
+| 120,000 at 15,000/s | 32,702 | 31,653 |
+
+**On one machine the gain is within the noise,** because the links' pacing already joins those responses into few writes. The change is kept for networks with short rounds, whose links are not paced.
+
+## Not built
+
+| option | reason |
 |---|---|
-| one response per round | Not built. The reply to a retransmission would wait for up to a round, and nearly every query has one. |
+| one response per round | The reply to a retransmission would wait for up to a round, and nearly every query has one. |
 | deferring also the first late reply | One response less for each burst of late replies, but a query that waits for one of two paused sites gets its reply later. |

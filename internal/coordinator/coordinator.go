@@ -110,7 +110,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	runtime.SetReadinessCheck(func() error { return cmp.Or(parts.checkAPI(), parts.checkReady()) })
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	go parts.prepareHeap(connectionContext)
+	go parts.prepareHeap(connectionContext, settings.GCPercent)
 	go apiHandler.RunFollowUps(ctx, followup.WorkerOptions{
 		Name: parts.mesh.Name, Peers: meshPeers{parts.mesh}, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		ListSites: func() []client.SiteStatus { return parts.entry.GetStatus().Sites },

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 
 	"tolvera.example/oncopool/internal/method/definition"
@@ -15,6 +16,9 @@ import (
 // settledPollCount is the number of polls without a new site after which a starting network counts as complete.
 const settledPollCount = 8
 
+// An entry of a network with minBusySiteCount sites uses entryGCPercent, which trades memory for capacity. See journal/saturated-coordinators.md.
+const entryGCPercent, minBusySiteCount = 250, 100
+
 // loadRuleTables builds the tables that are loaded on first use, which would delay a coordinator's first query by about 17 ms.
 func loadRuleTables(active *definition.Definition) {
 	lazyregexp.CompileAll()
@@ -24,7 +28,9 @@ func loadRuleTables(active *definition.Definition) {
 }
 
 // prepareHeap readies the heap for a burst after the catalogs of new sites have been read, until ctx is done.
-func (s *services) prepareHeap(ctx context.Context) {
+// configuredGCPercent is config.Node.GCPercent.
+func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
+	hasGCSetting := configuredGCPercent > 0 || os.Getenv("GOGC") != ""
 	loadRuleTables(s.mirror.GetDefinitions().Active.Definition)
 	var siteCount, unchangedPollCount int
 	transport.PollLiveness(ctx, func() {
@@ -37,6 +43,9 @@ func (s *services) prepareHeap(ctx context.Context) {
 		unchangedPollCount++
 		if unchangedPollCount == settledPollCount {
 			if s.mesh.IsEntry() {
+				if !hasGCSetting && siteCount >= minBusySiteCount {
+					debug.SetGCPercent(entryGCPercent)
+				}
 				hugepages.GrowHeap()
 				hugepages.CollapseHeap()
 			} else { // A relay allocates little for a query, and a large network has hundreds.
