@@ -34,6 +34,11 @@ type PlainSubmitter struct {
 
 // Submit implements Submitter.
 func (s *PlainSubmitter) Submit(ctx context.Context, query client.Query) (*client.Response, error) {
+	return s.SubmitTo(ctx, "/v1/queries", query)
+}
+
+// SubmitTo is Submit for any operation that takes a query id and a profile at path.
+func (s *PlainSubmitter) SubmitTo(ctx context.Context, path string, query client.Query) (*client.Response, error) {
 	deadline := time.Now().Add(plainTimeout)
 	requestBody, err := json.Marshal(struct {
 		QueryID string         `json:"query_id"`
@@ -42,8 +47,8 @@ func (s *PlainSubmitter) Submit(ctx context.Context, query client.Query) (*clien
 	if err != nil {
 		return nil, err
 	}
-	request := fmt.Appendf(nil, "POST %s/v1/queries HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"+
-		"Accept-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s", s.Pool.baseURL.EscapedPath(), s.Pool.baseURL.Host, s.Token, len(requestBody), requestBody)
+	request := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"+
+		"Accept-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s", s.Pool.baseURL.EscapedPath()+path, s.Pool.baseURL.Host, s.Token, len(requestBody), requestBody)
 	for attemptCount := 1; ; attemptCount++ {
 		delay := plainRetryDelay
 		response, problem, err := s.postQuery(ctx, request, deadline)

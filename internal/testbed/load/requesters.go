@@ -25,10 +25,12 @@ const (
 	ClientGoShared  = "go-shared"
 	ClientHTTP      = "http"
 	ClientHTTPEager = "http-ignore-retry-after"
+	// ClientConsultation is ClientHTTP for the consultations that the page submits.
+	ClientConsultation = "http-consultation"
 )
 
 // ClientKinds lists the values of Clients.Kind.
-var ClientKinds = []string{ClientGo, ClientGoShared, ClientHTTP, ClientHTTPEager}
+var ClientKinds = []string{ClientGo, ClientGoShared, ClientHTTP, ClientHTTPEager, ClientConsultation}
 
 const (
 	// A requester's query count is Poisson with at most this mean, which is six standard deviations under the daily limit of 150.
@@ -143,7 +145,11 @@ func signInRequesters(ctx context.Context, recorder *history.Recorder, options c
 			home := goClient.GetPreferredURL()
 			requesters[index] = requester{goClient, home}
 			if strings.HasPrefix(kind, ClientHTTP) {
-				requesters[index].submitter = &history.PlainSubmitter{Pool: pools[index%len(pools)], Token: token, IgnoresRetryAfter: kind == ClientHTTPEager}
+				plain := &history.PlainSubmitter{Pool: pools[index%len(pools)], Token: token, IgnoresRetryAfter: kind == ClientHTTPEager}
+				requesters[index].submitter = plain
+				if kind == ClientConsultation {
+					requesters[index].submitter = &consultationSubmitter{plain, goClient}
+				}
 			}
 			if index >= len(options.URLs) && token == tokens[0] {
 				return nil // A shared token signs in once per coordinator.

@@ -88,10 +88,11 @@ func (t *Target) SendAsRequesters(ctx context.Context, recorder *history.Recorde
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(sendGCPercent))
 	run, err := Send(ctx, recorder, options)
-	if err == nil {
-		run.tokenCount, run.singledOutURLs = len(slices.Compact(tokens)), singledOutURLs
+	if err != nil {
+		return run, err
 	}
-	return run, err
+	run.tokenCount, run.singledOutURLs = len(slices.Compact(tokens)), singledOutURLs
+	return run, run.readExactAnswers(ctx)
 }
 
 // NewCheckOptions loads the target's definition and lists its case files.
