@@ -56,3 +56,6 @@ At 2,000 sites and 200/s, a region with an entry and a store node was killed or 
 
 A region's outage with a tier passes the limits of `TestOutageFailsNoQuery`. When two killed regions return, no query fails, but the p99 exceeds 300 ms for 5 of 8 seeds, and for 3 of 8 without a tier.
 The slow queries spend up to 305 ms in the save, just after two store nodes have restarted, and the tier's hop adds 20 ms. It is a known issue.
+
+**A new entry must have judged the sites.** It reported itself as recovering for a fixed 3 s. If two killed regions returned just then, their sites were neither offline nor attached in its view,
+and its queries waited 1 to 1.6 s for them, for 8 of 14 seeds. It now keeps that report, for up to 5 s more, while it awaits a site without a stream. One of those seeds still misses the p99, with 395 ms at most.

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/mesh"
@@ -23,11 +24,19 @@ func (m *Machine) SetEntryCount(entryCount int) {
 	m.entryCount, m.loadedEntryCount = entryCount, float64(entryCount)
 }
 
+// isJudgingSites reports whether a new entry still awaits a site without a stream, which an older one counts as offline.
+// If the site's region returns before offlineDelay has passed, that lasts until the site attaches.
+func (m *Machine) isJudgingSites(now time.Duration) bool {
+	isAwaited := func(site *siteTracker) bool { return len(site.relays) == 0 && now >= site.offlineUntil }
+	age := now - m.suspendedAt
+	return age < offlineDelay || age < offlineDelay+maxRecoveryTime && slices.ContainsFunc(m.trackedSites, isAwaited)
+}
+
 // GetHealth returns what other coordinators need to choose an entry. storeDelay is the age of the oldest unanswered read of the store.
 func (m *Machine) GetHealth(storeDelay, now time.Duration) mesh.Health {
 	return mesh.Health{
 		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now),
-		IsRecovering: now < m.suspendedAt+offlineDelay || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay,
+		IsRecovering: m.isJudgingSites(now) || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay,
 	}
 }
 
