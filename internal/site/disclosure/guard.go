@@ -179,9 +179,6 @@ func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *pr
 		return &previousDecision{decision: d}
 	}
 	scratch.rows = slices.DeleteFunc(append(scratch.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= d.generation })
-	if !isUnchanged && cohort.CountPatients(matched) <= maxSwapPatientCount && cohort.CountPatients(scratch.rows) >= minDistance-1 {
-		return nil
-	}
 	if !isUnchanged && cohort.CountPatients(scratch.rows) >= minDistance || !g.version.isExact(&d, matched) {
 		return nil
 	}
@@ -209,41 +206,10 @@ func (g *guard) searchRelease(m *match) (*release, []uint32) {
 			c := &g.conflicts[index]
 			isSameKind := c.release.Endpoint == s.Endpoint && c.release.ListID == s.ListID
 			if isSameKind && g.reachesFloor(c.release, m) && g.canReplay(rows, c) {
-				if released, swapped := g.searchSwap(m, omitted, c); released != nil {
-					return released, swapped
-				}
 				return c.release, slices.Concat(omitted, c.getExtra())
 			}
 		}
 		g.enqueueAlternatives(probeIndex, rows, g.version.getFloor(m.Query))
-	}
-	return nil, nil
-}
-
-// maxSwapPatientCount is the size up to which searchSwap applies.
-const maxSwapPatientCount = 10
-
-// searchSwap returns a release of m that omits one patient of c.release instead of the two that it lacks, or nil.
-// It then differs from c.release in minDistance patients.
-func (g *guard) searchSwap(m *match, omitted []uint32, c *conflict) (*release, []uint32) {
-	if c.extraCount < minDistance-1 || len(omitted) > 0 || m.PatientCount > maxSwapPatientCount {
-		return nil, nil
-	}
-	conflicts := slices.Clone(g.conflicts)
-	defer func() { g.conflicts = append(g.conflicts[:0], conflicts...) }()
-	extra, rows := slices.Clone(c.getExtra()), slices.Clone(g.getRows(m))
-	for index, row := range slices.Backward(rows) {
-		if slices.Contains(extra, row.Patient) || index > 0 && rows[index-1].Patient == row.Patient {
-			continue
-		}
-		swapped := []uint32{row.Patient}
-		s := m.sketch.omitPatients(rows, swapped)
-		if existing := g.history.findRelease(s.CourseHash); existing != nil {
-			return existing, swapped
-		}
-		if g.findConflicts(&s, func() []cohort.Row { return g.getRemainingRows(m, swapped) }); len(g.conflicts) == 0 {
-			return g.history.addRelease(&s, m.Query), swapped
-		}
 	}
 	return nil, nil
 }
