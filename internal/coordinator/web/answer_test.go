@@ -139,7 +139,7 @@ func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
 	c := startCoordinator(t, replies, definition)
 	tumor := newLungProfile()
 	tumor.CancerType = "IDC" // adds the warning about the prerequisites of endocrine
-	tumor.Biomarkers = append(tumor.Biomarkers, profile.Biomarker{Gene: "TP53", Variant: "R273H"})
+	tumor.Biomarkers = append(tumor.Biomarkers, profile.Biomarker{Gene: "IDH1", Variant: "R132H"})
 	tumor.Context = []profile.Biomarker{{Gene: "ALK", Variant: "fusion"}, {Gene: "BRAF", Variant: "V600E"}, {Gene: "ERBB2", Variant: "amp"}, {Gene: "KRAS", Variant: "G12C"}}
 	tumor.PriorTherapies = []string{"egfr_inhibitor", "platinum", "taxane"}
 	c.saveAnswer(tumor)
