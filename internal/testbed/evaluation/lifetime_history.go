@@ -36,7 +36,8 @@ type siteHistory struct {
 	siteKind
 	Months []siteMonth
 	// Exposure summarizes the patients' points at the end: each packet's cost, divided among its patients.
-	Exposure struct{ Median, Mean, Percentile99, Max float64 }
+	// Sum includes the patients who have withdrawn, so it equals the spent points.
+	Exposure struct{ Sum, Median, Mean, Percentile99, Max float64 }
 }
 
 // siteMonth holds a site's figures for one month. Queries are counted as often as they are asked.

@@ -151,8 +151,11 @@ func (m *siteMonth) countRequests(q *monthlyQuery, patientCount int, wasPaid, is
 func (s *lifetimeSite) finishHistory() *siteHistory {
 	history, patientCount := s.siteHistory, s.version.PatientCount()
 	exposures := slices.Sorted(maps.Values(s.exposures))
-	exposures = append(make([]float64, patientCount), exposures...)[len(exposures):]
 	e := &history.Exposure
+	for _, exposure := range exposures {
+		e.Sum += exposure
+	}
+	exposures = append(make([]float64, patientCount), exposures...)[len(exposures):]
 	e.Median, e.Mean, e.Percentile99, e.Max = exposures[patientCount/2], computeMean(exposures), exposures[patientCount*99/100], exposures[patientCount-1]
 	return &history
 }

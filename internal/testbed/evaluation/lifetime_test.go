@@ -24,8 +24,9 @@ func TestLifetimeOfSmallSites(t *testing.T) {
 				t.Errorf("%s, month %d: %d of %d points spent and %d rare profiles refused", history.formatName(), month+1, m.Spent, m.Limit, m.RefusedRareCount)
 			}
 		}
-		// The limit is 25 points for each patient, and those who have withdrawn keep their points.
 		last := history.Months[len(history.Months)-1]
+		requireWithin(t, history.formatName()+": sum of the patients' points", history.Exposure.Sum, float64(last.Spent)-1e-6, float64(last.Spent)+1e-6)
+		// The limit is 25 points for each patient, and those who have withdrawn keep their points.
 		meanPoints := 25 * float64(last.Spent) / float64(last.Limit)
 		requireWithin(t, history.formatName()+": mean of the patients' points", history.Exposure.Mean, 0.99*meanPoints, 1.01*meanPoints)
 	}
