@@ -4,10 +4,57 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // statusMalformed replaces the status 200 of a response whose body cannot be parsed.
 const statusMalformed = -1
+
+// readHistories parses the files concurrently. The result equals that of adding their events in the order of paths.
+func (in *checkInput) readHistories(paths []string) error {
+	parts := make([]checkInput, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, path := range paths {
+		parts[index].sites = in.sites
+		group.Go(func() error { return readJSONLines(path, parts[index].add) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range parts {
+		in.mergeEvents(&parts[index])
+	}
+	return nil
+}
+
+// mergeEvents adds what add has kept in part, except the bodies and releases that in already has.
+func (in *checkInput) mergeEvents(part *checkInput) {
+	in.requests, in.calls = append(in.requests, part.requests...), append(in.calls, part.calls...)
+	in.budgets, in.faults = append(in.budgets, part.budgets...), append(in.faults, part.faults...)
+	in.scans = append(in.scans, part.scans...)
+	for _, answer := range part.answers {
+		if in.isFirstSeen(answer.QueryID + answer.Digest) {
+			in.answers = append(in.answers, answer)
+		}
+	}
+	for _, packets := range part.packets {
+		if in.isFirstSeen(packets.QueryID + packets.Digest) {
+			in.packets = append(in.packets, packets)
+		}
+	}
+	for _, r := range part.releases {
+		in.addRelease(r)
+	}
+}
+
+func (in *checkInput) addRelease(r *release) {
+	if in.isFirstSeen(r.Site + r.ID + r.CountsDigest) {
+		in.releases = append(in.releases, r)
+	}
+}
 
 // add keeps what the checks need of one event. The recorder stores bodies as they came, so all parsing happens here.
 func (in *checkInput) add(e *event) {
@@ -86,9 +133,9 @@ func (in *checkInput) addBody(r *request, body []byte, fullDigest string) error 
 		in.packets = append(in.packets, summary)
 	}
 	for _, packet := range releases {
-		if computeCost(packet.PatientCount) > 0 && in.isFirstSeen(packet.Site+packet.ID+packet.CountsDigest) {
+		if computeCost(packet.PatientCount) > 0 {
 			packet.Time = r.End
-			in.releases = append(in.releases, &packet)
+			in.addRelease(&packet)
 		}
 	}
 	return err

@@ -72,7 +72,7 @@ func checkFiles(paths inputPaths, historyPaths []string) error {
 			input.offlineSites = append(input.offlineSites, node.Name)
 		}
 	}
-	if err := visitPaths(historyPaths, func(path string) error { return readJSONLines(path, input.add) }); err != nil {
+	if err := input.readHistories(historyPaths); err != nil {
 		return err
 	}
 	if paths.faults != "" {

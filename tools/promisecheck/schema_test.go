@@ -14,6 +14,12 @@ func TestPacketsDocumentMayListDrugs(t *testing.T) {
 	require.NoError(t, schemaErr)
 }
 
+func TestProfileMayHaveMembersThatSelectNoPatients(t *testing.T) {
+	_, schemaErr, err := decodePackets([]byte(`{"profile": {"qualifiers": ["ECOG 2"], "prior_therapies": ["taxane"], "context_cancer_type": "LUAD"}}`), nil)
+	require.NoError(t, err)
+	require.NoError(t, schemaErr)
+}
+
 func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
 	for _, test := range []struct {
 		methodVersion, patientCount, unheardBound, bound int

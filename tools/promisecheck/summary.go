@@ -41,6 +41,11 @@ type tumorProfile struct {
 
 	After, ECOG  string
 	TherapyLevel string `json:"therapy_level"`
+
+	// These members select no patients.
+	Qualifiers        []string
+	PriorTherapies    []string `json:"prior_therapies"`
+	ContextCancerType string   `json:"context_cancer_type"`
 }
 
 func (p *tumorProfile) formatKey() string {
