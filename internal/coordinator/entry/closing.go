@@ -30,8 +30,8 @@ type survey struct {
 	firstRoundEndsAt time.Duration
 	// firstRoundCount counts the sites that are awaited until then.
 	firstRoundCount int
-	// unresolvedCount counts the sites that are not offline.
-	unresolvedCount int
+	// unresolvedCount counts the sites that are not offline, and failedCount those of them in the state siteFailed.
+	unresolvedCount, failedCount int
 	// hasBacklog is set if a site lacks a status although its relay responds.
 	hasBacklog bool
 	// canChange is set if a site can still reply, and expectsStatus if a relay may still report a timeout.
@@ -121,6 +121,9 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 		q.setMissing(index, reason)
 		sites.unresolvedCount++
+		if state >= siteFailed {
+			sites.failedCount++
+		}
 		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
 			slices.ContainsFunc(site.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
 		if hasStream && !paths.isSuspected {

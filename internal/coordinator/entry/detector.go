@@ -81,6 +81,8 @@ type detector struct {
 	recoveryEndsAt            time.Duration
 	// quorumAt is the last poll with a quorum of the coordinators.
 	quorumAt time.Duration
+	// unloadedAt is the last poll without a recent refusal for lack of credit.
+	unloadedAt time.Duration
 
 	sitesByName map[string]*siteTracker
 	// trackedSites follows trackedRoster.Sites.

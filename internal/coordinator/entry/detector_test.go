@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -124,6 +125,26 @@ func TestUnresponsiveRegionIsNoOutageDuringAnOverload(t *testing.T) {
 		}
 		if actual := f.isFirstSiteOffline(); actual == isOverloaded {
 			t.Errorf("with isOverloaded %t, isFirstSiteOffline is %t", isOverloaded, actual)
+		}
+	}
+}
+
+// The queries that wait for the sites of an outage can overload the entry, which must not prolong their wait.
+func TestOnlyAnOverloadThatSoonFollowsTheSilenceHidesAnOutage(t *testing.T) {
+	for overloadDelay, expected := range map[time.Duration]bool{500 * time.Millisecond: false, 1500 * time.Millisecond: true} {
+		f := newDetectorFixture(t)
+		names, silentSince := f.listSiteNames(0), f.now
+		for f.now < silentSince+offlineDelay {
+			if f.now == silentSince+gather.MinSiteTimeout {
+				f.sendPresence(0, wire.Presence{Sites: names, SilentSites: names, UnresponsiveSites: names})
+			}
+			if f.now >= silentSince+overloadDelay {
+				f.overloadEndsAt = f.now + time.Second
+			}
+			f.runPoll()
+		}
+		if actual := f.isFirstSiteOffline(); actual != expected {
+			t.Errorf("with an overload after %v, isFirstSiteOffline is %t", overloadDelay, actual)
 		}
 	}
 }

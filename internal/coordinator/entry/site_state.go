@@ -246,8 +246,10 @@ func (m *Machine) updateSites(now time.Duration) {
 			unresponsive = append(unresponsive, site)
 		}
 	}
-	// An overload silences many sites too.
-	if len(unresponsive) < minOutageSiteCount || now < m.overloadEndsAt {
+	if now >= m.overloadEndsAt {
+		m.unloadedAt = now
+	}
+	if len(unresponsive) < minOutageSiteCount {
 		return
 	}
 	surplusByRegion := map[string]int{}
@@ -259,7 +261,10 @@ func (m *Machine) updateSites(now time.Duration) {
 	}
 	isWidespread := outageShareDivisor*len(unresponsive) > len(m.trackedSites)
 	for _, site := range unresponsive {
-		if isInOutage := isWidespread || surplusByRegion[site.region] > 0; isInOutage && m.isFailureConfirmed(site, now) {
+		isInOutage := isWidespread || surplusByRegion[site.region] > 0
+		// An overload silences many sites too, and shows within MaxAdmissionWait. A later one comes from the wait for them.
+		precedesOverload := site.workedAt+MaxAdmissionWait <= m.unloadedAt
+		if isInOutage && precedesOverload && m.isFailureConfirmed(site, now) {
 			site.offlineUntil = now + maxRecoveryTime
 		}
 	}

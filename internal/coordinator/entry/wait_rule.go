@@ -98,9 +98,9 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 	case now >= deadline || !sites.canChange && !lacksBound:
 		return Progress{Err: m.explainFailure(q, sites, now)}
 	}
-	// A query that only waits for a few late sites is no load.
+	// A query that only waits for a few late sites is no load, and a failed site has no queue.
 	q.isWaiting = true
-	if !sites.hasBacklog && m.areFewSites(sites.unresolvedCount, q) {
+	if !sites.hasBacklog && m.areFewSites(sites.unresolvedCount-sites.failedCount, q) {
 		m.returnCredit(q, true, now)
 	}
 	return Progress{WakeAt: nextCheckAt}
