@@ -36,8 +36,26 @@ The earlier figures of 93% and 77% counted one endpoint at class level, before r
 | **Forget the packets that the ledger proves unsent** | The history holds the sent packets instead of all. With a crash a year, each of which keeps one version's unsent packets, a site of 20,000 retains 0.3 points less after a year. Once it is asked mainly for rare profiles, it retains up to 6 points less | Kept. It was already built |
 | Profiles without stage or line first (commit 2170694a) | +2.5 points in month 0, +2.0 after a year | Reverted. It fits the generator, in which 42% of questions give neither. Over all profiles it loses 0.6 points, and a question with stage and line can lose its whole packet |
 | Five other orders: by size alone, without the tiers, codons and exons last, and two coarser ones | −0.3 to +1.9 points | Not kept |
-| When 2 patients behind, omit one old patient and add both | +1.8 points for the single profile, with 46% more paid packets | Not built. The next packet then loses a patient too, and budget is scarcer |
+| When 2 patients behind, omit one old patient and add both | +1.8 points for the single profile, with 46% more paid packets | Built later: see below |
 | Let history expire; a distance of 2 | not measured | Both weaken the rule |
+
+## Omitting one old patient instead of two new ones
+
+A set that is another packet plus 2 patients is sent as that packet, and loses both. Without one of the old patients it is 3 away, and loses one.
+The oracle above does not bound this, because it changes what a conflict costs, and not which conflicts exist. Commit 6ca5fc29 tries it for sets of up to 10 patients.
+The five-year study ran it for 13 months, with one seed:
+
+| | % retained at 20,000 patients, month 1; 12 | points by month 12 | % retained at 6,000, month 1; 12 | points by month 12 |
+|---|---|---|---|---|
+| the product | 82.8; 74.9 | 394,020 | 73.3; 64.4 | 94,163 |
+| only against packets of the same import | 83.9; 75.6 | 401,263 | 73.8; 64.3 | 93,988 |
+| against all packets | 83.9; 77.5 | 418,213 | 73.8; 65.4 | 94,451 |
+
+It was not kept. It gains 2.6 of the 10 missing points for 6% more spending, at a site that reaches 85% of its limit in its second year anyway.
+It would also need a switch by format, because a site repeats its logged rebuilds under the earlier rule.
+
+The study's figures from the second year on describe other packets than the first year's. Past 85% of its limit a site withholds every small packet of a common profile,
+so 9,000 matches a month remain of 690,000. Those are of rare profiles, and 58 to 65% are retained.
 
 ## Evidence that the distance holds
 

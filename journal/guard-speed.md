@@ -34,3 +34,35 @@ it added the previous version's releases in another order, which decides between
 - Transparent huge pages for the heap: 3.1, 3.6, 3.8 CPU-seconds against 2.9, 3.7, 2.9.
 - Not built: storing the guard's counts for the catalog. It would save about a tenth of the start, but the second pass is what makes a bound follow the served packets.
 - Not built: summing tallies from the finest strata, for an estimated tenth of an import.
+
+## Later imports
+
+With regimens, `after` and `ecog`, the second import of 200,000 patients took 75 CPU-seconds on a busy machine, against a target of 60. **The target is still missed.**
+
+| part | CPU-seconds |
+|---|---|
+| matching and summarizing the sets | 17 |
+| the sequential decisions | 17 |
+| blocks and exclusions | 15 |
+| finding the previous version's sent packets, by enumerating all of them | 7 |
+| reading, writing and archiving the files | 8 |
+| reading the export, and comparing it with the previous one | 7 |
+
+Compared builds ran at once, each on one thread of its own core. All gave equal exceptions, tallies, sections and retired releases.
+
+| change | before, s | after, s | verdict |
+|---|---|---|---|
+| moments of large releases while their rows are at hand; 100,000 patients, whole history | 41.8, 42.1, 42.2 | 39.4, 39.5, 40.2 | kept, with the next row |
+| that and overlapped lookups in the overflow index; 200,000, pruned | 55.9, 56.9 | 56.5, 59.1 | no gain without a dense panel, where it was not timed apart |
+| also keeping the rows of single-biomarker queries with long lists; the same | 55.9, 56.9 | 53.8, 56.7 | kept; a first import went from 43.0, 43.4 to 40.6, 41.3 |
+| one read less of the previous file, and a faster DEFLATE encoder; from profiles | 8.0 | 6.3 | kept |
+| a table of only the previous sections with exclusions; from profiles | 1.6 | 1.4 | not kept |
+| profile-guided compilation without bounds checks; 40,000, shared cores | 12.0 | 12.9 | not kept |
+| the heap in huge pages (commit c59251ae); 100,000, pruned | 27.4, 32.8, 36.0 | 34.5, 35.1, 35.2 | removed |
+
+The first pair of runs with huge pages showed 20.6 s against 27.4 s, and they went into the import on that evidence. Later pairs gained 0 to 6%.
+When nine builds started at once, a first import took 29 s with them and 21 to 26 s without.
+
+The suspected `listRetired` is not the cause: a pruned import retires under 10,000 releases. It matters only with the whole history.
+A whole import afterwards took 78 CPU-seconds, under another load, so these gains are below the machine's noise. Compiled code that is faster gains nothing, which suggests that cache misses decide.
+A gain of a fifth needs fewer passes. The version could store where its sent packets are, which would remove the fourth row, and the blocks could be proposed in the pass that matches the sets.

@@ -39,8 +39,16 @@ The write of the file accounts for 1.4 s of the gain, and the preload for the re
 The time that left the hold is now time in which a new packet forces the second run of the guard: about 60 s in all, instead of 50.
 So some imports that delayed queries now keep the whole history instead. An import that finds a new packet in the ledger after the guard's run skips the write and the preload.
 
+## A new packet during the build
+
+The largest site sends about 1.5 new packets a minute under the five-year study's traffic, so most of its imports by day meet one. The import used to finish the pruned build before it looked.
+It now asks the site for its release count every second, and abandons the build at the first difference.
+At 40,000 patients, with one new packet 6 s after the start, alternating imports took 31, 41 and 39 CPU-seconds before, and 22, 21 and 24 after.
+
+Adding the late packet to the pruned version's history would save the rest. It was not built: the pruned version can already release a set that is 1 or 2 patients from that packet,
+and the file that the site has preloaded would have to change during the hold.
+
 ## What remains
 
-- One new packet during an import still costs a second run of the guard. Accepting a packet that the pruned version also releases would avoid some, but needs a proof for its blocks and remainders.
-- A later import misses its target of 60 CPU-seconds. A profile of a first and a later build had no function above 10%, and showed no simple gain.
-  A build that keeps the whole history spends 14 CPU-seconds, on one thread, on the moments of its 245,000 newly retired releases.
+- A new packet late in an import still costs a second run of the guard. Accepting a packet that the pruned version also releases would avoid some, but needs a proof for its blocks and remainders.
+- A later import misses its target of 60 CPU-seconds: see [the speed of the guard](guard-speed.md#later-imports).

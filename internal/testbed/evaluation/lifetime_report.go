@@ -41,6 +41,9 @@ func addSiteTables(histories []*siteHistory, report *Report) {
 	}
 	addMonthlyTable("Points spent, % of the limit", func(m *siteMonth) string { return fmt.Sprintf("%.1f", 100*float64(m.Spent)/float64(m.Limit)) })
 	addMonthlyTable("Patients retained where the answer asks for 3 to 9 matches: % of the matches in all queries", func(m *siteMonth) string {
+		if m.FewMatchedCount == 0 {
+			return "n/a"
+		}
 		return fmt.Sprintf("%.1f of %d", m.computeRetainedPercent(), m.FewMatchedCount)
 	})
 	refusals := report.addTable("Queries refused for budget", siteColumn, "first month with a refusal", "most in a month", "queries in a month")
