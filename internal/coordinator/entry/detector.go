@@ -21,6 +21,8 @@ const (
 	// maxStoreDelay is how long the witnesses may take to respond at first. A partition that keeps a site silent for
 	// a whole gather lasts longer.
 	maxStoreDelay = 3 * gather.MinSiteTimeout / 4
+	// maxVerdictDelay is how long the witnesses take to report a coordinator that has failed.
+	maxVerdictDelay = 5 * gather.MinSiteTimeout / 4
 	// maxRecoveryTime is the longest time between the first and the last connection that recovers from one fault.
 	maxRecoveryTime = 5 * time.Second
 )
@@ -60,6 +62,8 @@ type peerTracker struct {
 	// watchedUntil is in the future while a query waits for a site of its region. The witnesses then probe it
 	// although it responds, so that their timeout runs beside the entry's and not after it.
 	watchedUntil time.Duration
+	// aliveAt is the latest time at which it was alive for the witnesses although it did not respond to the entry.
+	aliveAt time.Duration
 }
 
 // regionTracker lists the coordinators to which the sites of a region attach.
@@ -174,11 +178,13 @@ func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string,
 	m.trackRoster(sites, now)
 	respondingCount := 0
 	for _, peer := range m.peers {
-		isResponding := m.getPeerState(peer, now) == peerResponding
-		if isResponding {
+		state := m.getPeerState(peer, now)
+		if state == peerResponding {
 			respondingCount++
+		} else if state == peerUnreachable && m.witnesses.HasQuorum(now) {
+			peer.aliveAt = now - maxVerdictDelay
 		}
-		if !isResponding || now < peer.watchedUntil {
+		if state != peerResponding || now < peer.watchedUntil {
 			names = append(names, peer.name)
 		}
 	}

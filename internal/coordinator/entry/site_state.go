@@ -156,6 +156,10 @@ func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 		// The stream to the backup region may cross the path that separates the entry from the site's region.
 		return siteUnknown
 	}
+	// The region is down. Until then it may have served the site to other entries.
+	for _, peer := range region.home {
+		site.workedAt = max(site.workedAt, peer.aliveAt)
+	}
 	// A site has one stream to its backup region, and dials every coordinator there once its other streams have closed.
 	backup := d.collectVerdicts(region.backup, site, now)
 	if isAnyVerdictEnough := !home.hasConn; !backup.hasDoubt || backup.hasFailure && isAnyVerdictEnough {

@@ -176,3 +176,27 @@ func TestBriefRegionOutageFailsNoQuery(t *testing.T) {
 		})
 	}
 }
+
+// Region 4 has lost its paths to two store nodes, one of which is in the entry's region. It then loses a third for 1 s,
+// in which it is down. Its sites are healthy, so the checker rejects a later escalation.
+func TestBriefVerdictAfterALongCutPathMakesNoSiteOffline(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 5, datasetCount, nil)
+	entry := c.findCoordinator("r000-c0")
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		c.setPathCut(4, 0, true)
+		c.setPathCut(4, 3, true)
+		c.submitQuery(entry, c.newQuery(rareIndex)) // The backup region then finds the sites unresponsive.
+		driver.sleep(4 * time.Second)
+		c.setPathCut(4, 1, true)
+		driver.sleep(time.Second)
+		c.setPathCut(4, 1, false)
+		driver.sleep(1500 * time.Millisecond)
+		result := c.submitQuery(entry, c.newQuery(rareIndex))
+		c.waitForResults(driver)
+		if result.err == nil {
+			t.Errorf("the answer is %v, expected a refusal", result)
+		}
+	}))
+}
