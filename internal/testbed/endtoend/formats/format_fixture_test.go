@@ -102,6 +102,8 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 	s.Run("site deny local/denied" + fixtureSiteFlag)
 	s.Run("site noise 1" + formatSiteFlag("r01-s002"))
 	importLaterExports(s)
+	// The killed coordinator must hold no lease of ValidToken, which would count as further profiles once it has expired.
+	recordTimingsAndLease(s, cluster, lesseeToken)
 
 	s.WriteFile("valid.token", expected.ValidToken)
 	for _, query := range []harness.SavedQuery{
@@ -129,7 +131,6 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 			s.T.Fatalf("no document of the fixture contains %s", text)
 		}
 	}
-	recordTimingsAndLease(s, cluster, lesseeToken)
 
 	// After a restart every store node holds every write, in tables as well as in its log.
 	up.Stop(syscall.SIGTERM)
