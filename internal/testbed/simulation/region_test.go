@@ -110,7 +110,9 @@ func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) 
 	})
 }
 
-// The few saves that TestKnownIssueRestartedStoreNodesDelaySaves shows have their own limit.
+// The case that TestKnownIssueRestartedStoreNodesDelaySaves runs. Only its 99th percentile omits the repeated saves.
+const knownIssueScenario, knownIssueKind = "region and backup" + tierSuffix, "kill"
+
 func TestOutageFailsNoQuery(t *testing.T) {
 	for name := range outageScenarios {
 		for _, kind := range outageKinds {
@@ -125,7 +127,10 @@ func TestOutageFailsNoQuery(t *testing.T) {
 				if 100*len(repeated) > maxRepeatedSavePercent*len(settled) {
 					t.Errorf("%d of %d queries repeated their save, expected at most %d%%", len(repeated), len(settled), maxRepeatedSavePercent)
 				}
-				require.NoError(t, checkOutageLatency(t, slices.DeleteFunc(settled, func(result *response) bool { return slices.Contains(repeated, result) })))
+				if name == knownIssueScenario && kind.name == knownIssueKind {
+					settled = slices.DeleteFunc(settled, func(result *response) bool { return slices.Contains(repeated, result) })
+				}
+				require.NoError(t, checkOutageLatency(t, settled))
 			})
 		}
 	}
@@ -136,7 +141,7 @@ func TestKnownIssueRestartedStoreNodesDelaySaves(t *testing.T) {
 	t.Parallel()
 	var err error
 	for seed := *firstSeed; err == nil && seed < *firstSeed+12; seed++ {
-		settled, _ := runOutage(t, seed, "region and backup"+tierSuffix, findOutageKind("kill"))
+		settled, _ := runOutage(t, seed, knownIssueScenario, findOutageKind(knownIssueKind))
 		err = checkOutageLatency(t, settled)
 	}
 	require.KnownIssue(t, err != nil, false, true)
