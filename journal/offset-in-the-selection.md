@@ -84,3 +84,23 @@ A separate script compared both interpolations with a likelihood that is evaluat
 | 0.12; 0.03 | −0.200 | −0.036 | +0.0007 |
 
 The error of logarithms always favors the shift 0, which is the truth only because the study centers its grid there. No real observer has that information, so the change was a correction.
+
+## The final method
+
+The study was repeated with seed 11, after [small rows](small-rows.md) had lost their tentative suggestions. Cells are percent for the whole answer in the worst endpoint, seed 3 before that change → seed 11 after it.
+Seed and method changed together, so the table does not show what the change gained.
+
+| | 400 sites, by class | 60 sites, by class | 60 sites, all dimensions |
+|---|---|---|---|
+| an import (≤ 7) | 2.7 → 2.7 | 4.7 → 3.3 | 6.0 → 8.0 |
+| one outage (≤ 7) | 2.7 → 4.7 | 13.3 → 7.3 | 22.0 → 17.3 |
+| a year (≤ 25) | 12.7 → 20.0 | 24.7 → 22.7 | 40.7 → 41.3 |
+
+**A lower limit of profiles** is the first design that meets the target for one outage without changing an answer. The observer kept only each target's smallest packets, with all dimensions and `response`:
+
+| profiles | 150 | 50 | 20 | 10 | 5 |
+|---|---|---|---|---|---|
+| isolated across one outage, % | 17.3 | 8.0 | 4.7 | 2.7 | 2.0 |
+
+It was not built. A consultation asks several profiles, so 20 a day would refuse an ordinary board, and a limit on small rows alone refuses the rare cases for which the network exists.
+An observer who picks its profiles better than by size, or has several accounts, would also get more. The next design to try is a limit that holds only while a site is missing, and only for answers with small rows.

@@ -35,3 +35,9 @@ In the last regime, 0.3% of the queries still suggest only rows of 10 or 15 pati
 ## A lone row
 
 On TCGA's courses, platinum was suggested for BRAF-mutant melanoma on 5 patients, because it had the only row. That exemption now ends where another therapy targets a matched finding.
+Of 6,399 answers with figures on those courses, the changes of this entry and of [the second board trial](second-board-trial.md) together removed 25 of 834 suggestions.
+
+## Tiny sites
+
+An earlier run of 500 trials had 5.2% of wrong sets at 150 sites of 1 to 4 cases, with a standard error of 1 point. The final method has 2.9% in 3,000 trials of a new seed.
+On the same trials and among the therapies with 5 courses, the rule for small rows lowered that regime's wrong sets from 2.2% to 1.8%, so most of the difference was the small sample.
