@@ -81,6 +81,8 @@ It is durable only on some file systems, and one with a journal makes no such wr
 
 ### The first bottleneck of a large network
 
+The limit below turned out to be [the kernel's throttling](site-disk-operations.md#the-limit-was-not-the-disk), and that entry replaces the pause.
+
 On a quiet 32-core AMD EPYC machine the one disk completed 13,000 to 18,500 writes a second, or 4,500 to 6,000 syncs. Most commits took 256 to 1,000 ms at 2,000 sites,
 and the store's syncs queued behind them. The first guess had been CPU, because the disk of the table above is five times as fast.
 

@@ -9,20 +9,20 @@ and [the disk seemed to saturate](node-size.md#the-shared-disk) near 6,000 syncs
 
 In a run with 2,000 sites, a commit took 770 ms and the disk completed 10,600 writes a second. A stand-alone program got 34,000 to 51,000 commits a second from the same disk minutes later.
 Its waiting threads were in `rq_qos_wait`, the kernel's writeback throttling. That admits a few dozen buffered writes at once, those of an `fdatasync` included.
-A waiting thread gets its slot before it gets a processor, so on a busy machine the slots probably idle in the run queues. Direct writes are exempt.
+A waiting thread gets its slot before it gets a processor, so on a busy machine the slots probably idle in the run queues. Direct writes are exempt, but their flushes are not.
 
 Wrong guesses: a rate limit of the virtual disk; and that a program with 500 threads on otherwise idle cores predicts the cluster. It had shown `O_DIRECT` as a gain of 20%, which was rejected twice.
 
 ## Operations by cause
 
-Per site and second, at 200 queries/s with 1,000 sites and a disk that keeps up. The commits are counted, and the rest is calculated.
+Counted for 3 s with `perf record -e block:block_bio_queue`, after the changes, with 1,000 sites at 200 queries/s. Before them, each sync of a site had one more write, of its inode.
 
-| cause | syncs | device operations before | after |
-|---|---|---|---|
-| ledger commit | 15 | 3 each: data, inode, flush | 2; the kernel merges concurrent flushes |
-| audit log | 1.1 to 2 | 3 each | 2 |
-| growth of either file by 64 KiB | 0.1 | about 5 each | the same |
-| staging file | none: the kernel writes it back twice a minute | | |
+| cause | writes per query | flush requests, which the kernel merges |
+|---|---|---|
+| ledger commits | 39 | 39 |
+| audit logs, with their growth | 12 | 11 |
+| the store | 18 | 8 |
+| the coordinators' watermarks, once a second | 3 | 1 |
 
 ## Changes
 
@@ -67,9 +67,55 @@ A commit that timed out after 1.5 s made the site reply that it is unavailable, 
 After a commit with a long queue, the site now sends a deferral with each first release, so that it counts as shed, and its next commit may take 6 s.
 A longer timeout for every commit was not built: a disk that has failed would cause 503s where a paused process causes none.
 
+With 78 sites on a separate machine's disk of 300 operations/s, the commits rose from 49 to 74 a second, and their mean fell from 1,300 to 345 ms. Steal time voided that run's latencies.
+
+## Budget reservations
+
+With 1,000 small sites at 200 queries/s, the sites' swaps of their budget registers were three quarters of the store's writes. A small site's block is capped at 2% of its budget,
+and it swapped after a quarter of that. It now keeps only a quarter of the cap, or a second of spending. Swaps in 16 s of one site with a simulated store of 150 ms and skewed requesters:
+
+| patients | before | keep half of the cap | **keep a quarter** |
+|---|---|---|---|
+| 100 | 25 | 20 | 14 |
+| 250 | 33 | 23 | 19 |
+| 700 | 38 | 32 | 30 |
+| 2,000 | 11 | 11 | 10 |
+
+The requests that waited for a block went from 17 to 19. In the cluster a store node's accepts fell from 841 to 565 a second, and the store's CPU from 6.3 to 5.5 ms per query; p99 did not improve.
+Most remaining swaps at 700 patients list a requester. At 1,000 queries/s a small site spends a block within one round trip, so only a larger forfeit would help.
+
+## Result
+
+Three alternating cold runs of 20 s with 2,000 sites at 200 queries/s, on an idle machine of 32 cores. The later commit also has other changes, mostly of the method.
+
+| commit | failed calls | needless escalations of 4,000 | p50 ms | mean save ms | CPU ms per query |
+|---|---|---|---|---|---|
+| `482148b5` | 24, 34, 35% | 102, 44, 87 | 1,703, 2,157, 2,128 | 541, 701, 728 | 135, 141, 142 |
+| `fffcf2b1` | 3.1, 1.5, 0.2% | 3, 1, 2 | 807, 936, 721 | 234, 274, 225 | 127, 132, 130 |
+
+**The target of 400 ms is still missed.** With 1,000 sites at 1,000/s, `fffcf2b1` failed 1.7 to 3.9% there, against 0.7% in an earlier run of an earlier build. No run alternated at that size,
+so a cost of the more frequent commits is not excluded. `0307d491` then failed none on another machine, with a mean commit of 2.6 ms.
+
+## Wakeups
+
+The causes of a site's 25 wakeups a second at 2,000 sites, from one system-call trace and from the timers' settings. None but the reservations was reduced.
+
+| cause | per second |
+|---|---|
+| rounds | 8 to 11 |
+| retransmissions for the benchmark's stalled replies, and those replies 5 s later | 2 and 2 |
+| the check for silent connections; responses to its pings on the two idle streams | 2; 1.3 |
+| budget reservations, each after a ping | 1.5 |
+| the audit log's timer | 1.1 |
+| commits that end after their round's replies have left | the rest |
+
+A round costs about nine context switches. The scheduler, the poller and the runtime's monitor thread are a quarter of a site's CPU, and no function of the query path has over 4%.
+
 ## Not built
 
 | option | reason |
 |---|---|
 | charge ahead, and send before the sync | The reservation in the store already protects the budget. The row names the query, so it cannot be written ahead, and a power loss would lose first releases from the audit log |
 | one file for the ledger and the audit log | It saves a tenth of the syncs of a fast disk. At 300 operations/s the model gives 630 in place of 1,361 ms, which still misses 400. It changes two stored formats |
+| hold a round's replays until its commit | By estimate it saves 7 of 30 socket writes a second, or 4% of the CPU. It puts the disk into every reply and into the relay's latency estimate |
+| one flush for the audit log and the ledger | At 300 operations/s it would shorten a turn from 1.3 to about 0.8 s by calculation, but only on ext4 without a journal |
