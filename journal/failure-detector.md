@@ -123,3 +123,18 @@ and then 133 sites were killed and started together. No promise was violated.
 
 Bursts saturate 16 cores without any fault, so these runs cannot show a p99 of 300 ms. The window with the most misses was that in which the killed sites started. The failures were not traced.
 While a region is missing, the coverage is near its limit, so probably more queries need one of the sites that pause independently, and wait for it.
+
+## At the peak
+
+[Performance](../docs/performance.md#failures-at-the-peak) has the figures, now with the full cohorts. The slow queries spend their time in the phase `wait`, and a run without the independent pauses had a p99 of 234 ms while a region was down.
+That confirms the guess above. Making a long-paused site offline would meet the p99, but a site that has been paused for 3 s returns within the wait in about 40% of the cases, so those queries would escalate needlessly.
+
+Pausing a third of the sites showed a feedback loop. Every query waits and is hedged, which in the simulation triples the messages and doubles the CPU time. The 16 cores saturated, entries refused queries,
+and an overloaded entry finds no outage, so the wait went on until the sites returned.
+
+| build | failed calls | 503s |
+|---|---|---|
+| before, in two runs, the second without independent pauses | 1,111 of 4,233; 300 of 2,997 | 4,163; 1,585 |
+| An overload excuses only a silence that began during it or up to 0.6 s earlier, and a query that waits for failed sites returns its credit. | 0 of 2,996 | 32 |
+
+The two changes were measured only together. The check of the answers did not finish in these runs.
