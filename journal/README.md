@@ -167,6 +167,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [What remains for old releases](minimum-network-version.md) | current |
 | [Overlapping releases and live settings](rolling-upgrades.md) | current |
 | [Upgrading a network that has forwarders](upgrade-with-forwarders.md) | current |
+| [Upgrading the third release by the manual](upgrade-trial.md) | current |
 | [Changing the definition online](online-definitions.md) | current |
 | [Enrolment, renewal and revocation](enrolment-and-revocation.md) | current |
 | [Token revocation and the log of auditors' reads](token-revocation.md) | current |

@@ -30,11 +30,13 @@ type Site struct {
 	// SecretFile holds 32 random bytes that key release ids and patient hashes.
 	// It is created with the credentials and never changes.
 	SecretFile string `toml:"secret_file"`
-	// StartEnabled lets a new site answer without its privacy officer enabling it.
+	// StartEnabled lets a new site answer without its privacy officer enabling it, which saves a command for each site.
+	// It is off because the catalog would leave the hospital unreviewed. Turn it on only for synthetic data (journal/caveats.md).
 	StartEnabled bool `toml:"start_enabled,omitempty"`
 	// EnrolledAt is when `oncopool enrol` created the file with the default policy. The first release did not record it.
 	EnrolledAt *time.Time `toml:"enrolled_at,omitempty"`
-	// OfficerPage is nil for a site that serves no page.
+	// OfficerPage is nil for a site that serves no page. The page lets a privacy officer work without a shell. It is off because it opens
+	// a listener at the site and needs the hospital's sign-in provider. Set it once that provider has a client for it (journal/officer-page.md).
 	OfficerPage *OfficerPage `toml:"officer_page,omitempty"`
 }
 
