@@ -53,7 +53,7 @@ Compared builds ran at once, each on one thread of its own core. All gave equal 
 | change | before, s | after, s | verdict |
 |---|---|---|---|
 | moments of large releases while their rows are at hand; 100,000 patients, whole history | 41.8, 42.1, 42.2 | 39.4, 39.5, 40.2 | kept, with the next row |
-| that and overlapped lookups in the overflow index; 200,000, pruned | 55.9, 56.9 | 56.5, 59.1 | no gain without a dense panel, where it was not timed apart |
+| that and overlapped lookups in the overflow index; 200,000, pruned | 55.9, 56.9 | 56.5, 59.1 | no gain; kept for dense panels, whose profile shows those lookups, but not timed there |
 | also keeping the rows of single-biomarker queries with long lists; the same | 55.9, 56.9 | 53.8, 56.7 | kept; a first import went from 43.0, 43.4 to 40.6, 41.3 |
 | one read less of the previous file, and a faster DEFLATE encoder; from profiles | 8.0 | 6.3 | kept |
 | a table of only the previous sections with exclusions; from profiles | 1.6 | 1.4 | not kept |

@@ -127,3 +127,21 @@ The entry also never asked such a site again, so a rare profile got an old packe
 The replay's `evidence_version` can still be lower than in an earlier answer: the site pays for a second packet, a withdrawal invalidates it, and the site replays the first.
 Stating the current version would keep the order, but that version never gave these counts. Refusing would need to know that a second packet was sent for this profile.
 The ledger holds release ids, which profiles share, and the withdrawn courses that would recompute one are deleted. So the number stays true, and `unsent_bound` marks every packet in which it can fall.
+
+## Escalations over five years
+
+The five-year study first bounded the budget escalations by the refusals of single sites, at 0.36% of the queries. Running 400 real sites for 60 months would take over 100 CPU-hours.
+Instead, a second stage gives each of 400 modelled sites the spending of the nearest simulated one, and its chance of having paid for a packet. That chance depends on the profile's prevalence,
+on the packet's size, and on whether the profile is new, was asked in an earlier month or is repeated. The real closing rule then runs on drawn outcomes.
+
+| | bound from single sites | whole network, worst month |
+|---|---|---|
+| ordinary panels: some site refuses | 0.36% | 11% |
+| ordinary panels: escalates for budget | at most 0.36% | 0 |
+| dense panels: escalates for budget | not computed | 9.9% |
+
+The earlier bound was no bound. A single site near its limit withholds freely among others that pay. When all are near it, their bounds exceed the 5% together, and the entry turns them into refusals or asks again.
+With ordinary panels the sites stay under 95%, so they still pay for what is decisive, and nothing escalates. With dense panels the escalations go from 0 to 8% in month 28, when the site of 6,000 patients reaches its reserve.
+
+Two things are open. The run of the dense site of 20,000 patients was lost in month 31 when the machine ran out of memory, and that of 200,000 did not end, so smaller sites stood for the large ones.
+A decisive packet could also spend part of the reserve, which the dense sites hardly touch: they stay at 95.0 to 95.1% for over two years.
