@@ -24,7 +24,7 @@ const maxSelectionCount = 1000
 // prefetchTemplates holds the data that both services require. They never call the FHIR server.
 var prefetchTemplates = map[string]string{
 	"conditions":   "Condition?patient={{context.patientId}}",
-	"observations": "Observation?patient={{context.patientId}}&code=" + strings.Join(mcode.ListObservationCodes(), ","),
+	"observations": "Observation?patient={{context.patientId}}&code=" + strings.Join(slices.Concat(mcode.ListObservationCodes(), mcode.ListPatientTestCodes()), ","),
 }
 
 // medicationTemplates holds the optional data of order-select, from which it reads the prior drugs.
@@ -116,7 +116,8 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 	if len(charts) == 0 {
 		return &mcode.Chart{}, nil
 	}
-	charts[0].Notes = append(charts[0].Notes, medicationNotes...)
+	conditions, conditionNotes := mcode.ReadPatientConditions(r.Prefetch["conditions"], r.Prefetch["observations"])
+	charts[0].PatientConditions, charts[0].Notes = conditions, slices.Concat(charts[0].Notes, medicationNotes, conditionNotes)
 	return charts[0], nil
 }
 

@@ -198,8 +198,35 @@ func TestFindingThatOnlyARuleNamesIsSent(t *testing.T) {
 	}
 }
 
-func TestKnownIssueChartGenotypeIsNotRead(t *testing.T) {
-	genotype := fhir.NewObservation("", "2024-01-01", "", "*2A/*2A poor metabolizer").With("code", fhir.Object{"text": "DPYD genotype"})
-	cards := newFixture(t).getCards(outcomesPath, newOrderSelect("osimertinib", lungCancer, genotype))
-	require.KnownIssue(t, strings.Contains(strings.ToLower(cards[0].Detail), "dpyd") || strings.Contains(cards[0].Detail, "dpd deficiency"), true, false)
+func TestPatientConditionsOfTheChartAreSent(t *testing.T) {
+	newResult := func(date, name, value string) fhir.Object {
+		return fhir.NewObservation("", date, "", value).With("id", "result-"+date).With("code", fhir.Object{"text": name})
+	}
+	newLVEF := func(date string, percent float64) fhir.Object {
+		return fhir.NewObservation("10230-1", date, "", "").With("id", "lvef-"+date).With("valueQuantity", fhir.Object{"value": percent, "unit": "%"})
+	}
+	fibrosis := fhir.NewProblem("51615001", "Pulmonary fibrosis (disorder)").With("id", "fibrosis")
+	for name, test := range map[string]struct {
+		resources []fhir.Object
+		// expectedTerm is the one qualifier that is sent, or "".
+		expectedTerm, expectedDetail string
+	}{
+		"genotype":          {[]fhir.Object{newResult("2024-01-01", "DPYD genotype", "*2A/*2A poor metabolizer")}, "dpd deficiency", "dpd deficiency"},
+		"coded phenotype":   {[]fhir.Object{fhir.NewObservation("79719-1", "2024-01-01", "LA10317-8", "Intermediate metabolizer")}, "dpd deficiency", "dpd deficiency"},
+		"unknown genotype":  {[]fhir.Object{newResult("2024-01-01", "DPYD genotype", "HapB3 carrier")}, "", "HapB3 carrier"},
+		"reduced LVEF":      {[]fhir.Object{newLVEF("2023-01-01", 60), newLVEF("2024-01-01", 42.5)}, "reduced lvef", "reduced lvef"},
+		"recovered LVEF":    {[]fhir.Object{newLVEF("2023-01-01", 40), newLVEF("2024-01-01", 60)}, "", "normal lvef"},
+		"active diagnosis":  {[]fhir.Object{fibrosis}, "interstitial lung disease", "interstitial lung disease"},
+		"refuted diagnosis": {[]fhir.Object{fibrosis.With("verificationStatus", fhir.NewConcept("refuted", ""))}, "", ""},
+	} {
+		f := newFixture(t)
+		call := newOrderSelect("osimertinib", lungCancer)
+		call["prefetch"] = fhir.Object{"conditions": fhir.NewBundle(lungCancer), "observations": fhir.NewBundle(test.resources...)}
+		cards := f.getCards(outcomesPath, call)
+		request := strings.Join(f.listRequests(), "")
+		isSent := strings.Contains(request, `"qualifiers":["`+test.expectedTerm+`"]`)
+		if request == "" || !isSent && (test.expectedTerm != "" || strings.Contains(request, "qualifiers")) || !strings.Contains(cards[0].Detail, test.expectedDetail) {
+			t.Errorf("%s: the request is %s, and the card is %s", name, request, cards[0].Detail)
+		}
+	}
 }

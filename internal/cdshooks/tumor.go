@@ -77,7 +77,7 @@ func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping,
 	findings, _ := timeline.SelectFindings(results, mcode.Now)
 	base := profile.Profile{CancerType: cancer.Type, Stage: chart.GetStage(cancer, mcode.Now), TherapyLevel: settings.TherapyLevel}
 	var unsentQualifiers []string
-	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, base)
+	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, chart.PatientConditions, base)
 	today := timeline.NewCalendarDay(time.Now())
 	base.PriorTherapies = listPriorDrugs(chart, cancer, terms, selected, today)
 	if base.IsRegimenLevel() {
@@ -94,10 +94,10 @@ func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping,
 	return read
 }
 
-// listQualifiers returns the vocabulary terms, such as "brain metastases", for what the names of a diagnosis state beyond base.
+// listQualifiers returns the vocabulary terms, such as "brain metastases", for what the names of a diagnosis state beyond base, and patientConditions.
 // Sex, side and subsite help to identify a patient, so sent has only the sites of metastases and the terms that can change the answer.
-func listQualifiers(definition *definition.Definition, names []string, base profile.Profile) (sent, unsent []string) {
-	var qualifiers []string
+func listQualifiers(definition *definition.Definition, names, patientConditions []string, base profile.Profile) (sent, unsent []string) {
+	qualifiers := slices.Clone(patientConditions)
 	for _, name := range names {
 		if _, err := notation.ParseDiagnosis(definition.Vocabulary, name); err == nil {
 			terms, _ := notation.ListQualifiers(definition.Vocabulary, profile.Profile{CancerType: name}, base) // NormalizeReport checks the terms again.

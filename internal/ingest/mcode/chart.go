@@ -77,6 +77,8 @@ type Chart struct {
 	UnresolvedTerms      []UnresolvedTerm
 	// OtherMedications holds the product of each medication that is no cancer treatment.
 	OtherMedications []*Medication
+	// PatientConditions is left to a caller of ReadPatientConditions.
+	PatientConditions []string
 
 	findings []finding // sorted by date
 	spreads  []spread

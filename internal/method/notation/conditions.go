@@ -15,7 +15,7 @@ const zygosityPattern = `(?:,? \(?(?:(?:hetero|homo)zygous|carrier|(?:poor|inter
 
 // The clinical rules read all but the last three.
 var conditions = []condition{
-	{"dpd deficiency", `(?:partial |complete )?dpd deficien(?:t|cy)|dpyd (?:poor|intermediate) metaboli[sz]er|` +
+	{"dpd deficiency", `(?:partial |complete )?(?:dpd|dihydropyrimidine dehydrogenase) deficien(?:t|cy)|dpyd (?:poor|intermediate) metaboli[sz]er|` +
 		`dpyd:? ?(?:\*1/)?\*(?:2a|13)(?:/\*(?:1|2a|13))?` + zygosityPattern},
 	{"ugt1a1 deficiency", `ugt1a1 poor metaboli[sz]er|ugt1a1:? ?\*(?:28|6)(?:/\*(?:28|6)| homozygous)` + zygosityPattern},
 	{"cisplatin ineligible", `cisplatin[ -](?:ineligible|unfit)|(?:ineligible|unfit|not eligible) for cisplatin`},
