@@ -52,6 +52,14 @@ The first simulation caught neither mutant reliably: in only 3 of 600 schedules 
 A node that the majority needs waits after SIGTERM until a peer can replace it, with ties broken by index. Three simultaneous restarts beside a dead node then never cost the fourth node its session.
 The node cannot know whether a peer will return, so it waits 3 s for one. An operator who stops a whole store one node after the other pays that once.
 
+The first version counted every voting peer, and the fourth node lost its session in 10 of 215 runs of that test, with 8 test processes on 2 busy cores. The code had three races:
+
+- A restarted node votes once its own connections work, which can be before its peers have dialed it. If the next node left then, a peer's resume guard found no quorum among its connections, and started a recovery. A voter now counts only if it is connected to a quorum of the remaining voters.
+- A peer whose reply took over 500 ms counted as absent, so the node saw no quorum to keep. It now counts as running.
+- A poll could miss both a node that returned and the node that left in its place. A peer that sent a notice during the poll now counts as running.
+
+With the three changes, which were not measured separately, 0 of 359 runs failed.
+
 ## Measurement
 
 20 sites, 5 regions, 50 queries/s, one node dead; one run each. The script starts the stopped nodes only after all have exited, so the wait at SIGTERM does not help.

@@ -24,15 +24,34 @@ type resumeGuard struct {
 	acceptor *acceptor.Acceptor
 	logger   *slog.Logger
 	peers    *peerTable
+	// pendingAdmissionCount is the number of running calls of admitConn.
+	pendingAdmissionCount atomic.Int64
 }
 
 // admitConn returns once a connection to a peer that is open by now may be used: the
 // connections to a quorum have survived since before it, or the node is recovering.
 func (g *resumeGuard) admitConn(ctx context.Context) {
+	g.pendingAdmissionCount.Add(1)
+	defer g.pendingAdmissionCount.Add(-1)
 	sessionID := g.acceptor.GetVotingSession()
 	if sessionID != 0 && !g.probeQuorum(ctx) && g.acceptor.Interrupt(sessionID) && ctx.Err() == nil {
 		g.logger.Warn("recovering, because the connections to most peers were lost, as after a long pause, a partition or a memory snapshot")
 	}
+}
+
+// listConnectedPeers returns the members with an open connection that every later admitConn probes.
+// It returns nil while admitConn runs, because that call may be probing an earlier, smaller set.
+func (g *resumeGuard) listConnectedPeers() []string {
+	var names []string
+	for _, name := range g.acceptor.GetMembership().Members {
+		if conn := g.peers.getPeer(name).admittedConn.Load(); conn != nil && conn.Err() == nil {
+			names = append(names, name)
+		}
+	}
+	if g.pendingAdmissionCount.Load() > 0 {
+		return nil
+	}
+	return names
 }
 
 // guardClient returns handler, made to refuse requests until the client's new connection passes the test of admitConn. It starts

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +21,12 @@ const (
 	stopCallTimeout = 500 * time.Millisecond
 )
 
-// stopState is the result of protocol.KindStopNotice. It is encoded as CBOR, and is zero for a peer that did not reply.
+// stopState is the result of protocol.KindStopNotice. It is encoded as CBOR, and is zero for a peer without a connection.
 type stopState struct {
-	IsVoting, IsRecovering, IsStopping bool
+	// IsRunning also holds for a connected peer whose call timed out, and for one that sent a notice during the poll.
+	IsRunning, IsVoting, IsRecovering, IsStopping bool
+	// ConnectedPeers is the result of resumeGuard.listConnectedPeers.
+	ConnectedPeers []string
 }
 
 // stopGate orders the stops of nodes that were asked to stop at the same time. A node counts on a stopping
@@ -36,14 +40,20 @@ type stopGate struct {
 
 // handleStopNotice answers the notice of the peer called peerName.
 func (s *Server) handleStopNotice(peerName string) stopState {
-	isVoting, gate := s.acceptor.IsRecovered() && s.checkDisk() == nil, &s.stopGate
+	// In this order, an admission that started a recovery shows in one of the two results.
+	connectedPeers := s.resumeGuard.listConnectedPeers()
 	isRecovering := s.acceptor.IsRecovering()
+	isVoting := !isRecovering && s.acceptor.IsRecovered() && s.checkDisk() == nil
+	gate := &s.stopGate
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	if !slices.Contains(gate.noticeSenders, peerName) {
 		gate.noticeSenders = append(gate.noticeSenders, peerName)
 	}
-	return stopState{IsVoting: isVoting && !gate.hasLeft, IsRecovering: isRecovering, IsStopping: gate.isStopping}
+	isVoting = isVoting && !gate.hasLeft
+	return stopState{
+		IsRunning: isVoting || isRecovering, IsVoting: isVoting, IsRecovering: isRecovering, IsStopping: gate.isStopping, ConnectedPeers: connectedPeers,
+	}
 }
 
 // waitUntilDispensable returns once the store keeps its quorum without the node, has none to keep, or is stopping as a whole.
@@ -89,9 +99,12 @@ func (s *Server) tryLeave(ctx context.Context, members []string) (states []stopS
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	for index, name := range members {
-		states[index].IsStopping = states[index].IsStopping || slices.Contains(gate.noticeSenders, name)
+		// A poll is not atomic: a peer that left during it may have counted on a restarted node that the poll missed.
+		if slices.Contains(gate.noticeSenders, name) {
+			states[index].IsRunning, states[index].IsStopping = true, true
+		}
 	}
-	gate.hasLeft = isDispensable(slices.Index(members, s.options.Name), states)
+	gate.hasLeft = isDispensable(members, slices.Index(members, s.options.Name), states)
 	return states, gate.hasLeft
 }
 
@@ -103,7 +116,11 @@ func (s *Server) sendStopNotices(ctx context.Context, members []string) []stopSt
 	for index, name := range members {
 		if conn := s.peers.getPeer(name).admittedConn.Load(); conn != nil {
 			// A node of network version 3 fails the call, and so counts as absent.
-			calls.Go(func() { states[index], _ = wire.Call[stopState](ctx, conn, protocol.KindStopNotice, nil) })
+			calls.Go(func() {
+				state, err := wire.Call[stopState](ctx, conn, protocol.KindStopNotice, nil)
+				state.IsRunning = state.IsRunning || errors.Is(err, context.DeadlineExceeded)
+				states[index] = state
+			})
 		}
 	}
 	calls.Wait()
@@ -111,10 +128,13 @@ func (s *Server) sendStopNotices(ctx context.Context, members []string) []stopSt
 }
 
 // isDispensable reports whether the voting member at selfIndex, whose element of states is zero, may stop now.
-func isDispensable(selfIndex int, states []stopState) bool {
-	var remainingVoterCount, runningCount, stayingCount int
+// A remaining voter counts only if it is connected to a quorum of them: otherwise its resumeGuard
+// starts a recovery at the next new connection. A restarted node can vote before its peers have dialed it.
+func isDispensable(members []string, selfIndex int, states []stopState) bool {
+	var runningCount, stayingCount int
+	remainingVoters := map[string]stopState{}
 	for index, state := range states {
-		if !state.IsVoting && !state.IsRecovering {
+		if !state.IsRunning {
 			continue
 		}
 		runningCount++
@@ -123,10 +143,22 @@ func isDispensable(selfIndex int, states []stopState) bool {
 		}
 		stopsFirst := state.IsStopping && index < selfIndex
 		if state.IsVoting && !stopsFirst {
-			remainingVoterCount++
+			remainingVoters[members[index]] = state
 		}
 	}
 	quorumSize := protocol.GetQuorumSize(len(states))
+	connectedVoterCount := 0
+	for _, voter := range remainingVoters {
+		reachableCount := 1
+		for _, name := range voter.ConnectedPeers {
+			if remainingVoters[name].IsVoting {
+				reachableCount++
+			}
+		}
+		if reachableCount >= quorumSize {
+			connectedVoterCount++
+		}
+	}
 	hasQuorumToKeep := runningCount+1 >= quorumSize && stayingCount > 0
-	return remainingVoterCount >= quorumSize || !hasQuorumToKeep
+	return connectedVoterCount >= quorumSize || !hasQuorumToKeep
 }

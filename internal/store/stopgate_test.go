@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -9,22 +10,33 @@ import (
 )
 
 func TestIsDispensable(t *testing.T) {
-	// Each letter is a member: the node itself (*), voting, voting but stopping, recovering, or absent (-).
-	statesByLetter := map[rune]stopState{'v': {IsVoting: true}, 's': {IsVoting: true, IsStopping: true}, 'r': {IsRecovering: true}}
+	// Each letter is a member: the node itself (*), voting, voting but stopping, recovering, timed out,
+	// voting but not yet connected to member 0 (u), or absent (-).
+	statesByLetter := map[rune]stopState{
+		'v': {IsRunning: true, IsVoting: true}, 's': {IsRunning: true, IsVoting: true, IsStopping: true},
+		'r': {IsRunning: true, IsRecovering: true}, 't': {IsRunning: true}, 'u': {IsRunning: true, IsVoting: true},
+	}
+	names := []string{"store-0", "store-1", "store-2", "store-3", "store-4"}
 	for members, expected := range map[string]bool{
 		"*vvvv": true, "*vvv-": true, "*vv--": false, "*vvr-": false, "*vv": true, "*v-": false,
 		"*svv-": true, "s*vv-": false, "s*vvv": true, "ss*vv": false,
 		"ssss*": true, "ss*--": true, "ss*": true, "*v---": true, "*----": true,
+		"v*su-": false, "v*sv-": true, "v*vuv": true, "v*u": false, "ss*t-": false, "*vvt-": false, "*vvvt": true,
 	} {
 		var states []stopState
 		var selfIndex int
 		for index, letter := range members {
-			states = append(states, statesByLetter[letter])
+			state := statesByLetter[letter]
+			state.ConnectedPeers = slices.Delete(slices.Clone(names[:len(members)]), index, index+1)
+			if letter == 'u' {
+				state.ConnectedPeers = state.ConnectedPeers[1:]
+			}
+			states = append(states, state)
 			if letter == '*' {
 				selfIndex = index
 			}
 		}
-		if actual := isDispensable(selfIndex, states); actual != expected {
+		if actual := isDispensable(names[:len(members)], selfIndex, states); actual != expected {
 			t.Errorf("isDispensable(%s) is %t, expected %t", members, actual, expected)
 		}
 	}
