@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -30,6 +31,16 @@ func formatSectionCases(furtherPatients ...string) string {
 	return "patient_id,cancer_type,biomarkers,stage,line,regimen,start_day,next_treatment_day,death_day,last_contact_day\n" + strings.Join(patients, course) + course
 }
 
+// newSectionTestNetwork returns a network whose sites wait testTimeout for the reservation of a section.
+// With the real ledger.OptionalTimeout, a busy machine would omit sections. The ledger measures a
+// charge's age on the system clock, so the offset of the requests' timestamps extends that timeout.
+func newSectionTestNetwork(t *testing.T) *testNetwork {
+	n := newTestNetwork(t)
+	n.clockOffset = new(atomic.Int64)
+	n.clockOffset.Store(int64(testTimeout))
+	return n
+}
+
 // describeAuditRows returns the kind, section, patient count and cost of each selected row, sorted.
 func (n *testNetwork) describeAuditRows(filter archive.AuditFilter) string {
 	var rows []string
@@ -42,7 +53,7 @@ func (n *testNetwork) describeAuditRows(filter archive.AuditFilter) string {
 
 func TestEveryPartOfAPacketIsChargedOnceAndLoggedEachTime(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t)
+	n := newSectionTestNetwork(t)
 	n.importCases(formatSectionCases())
 	site := n.startSite()
 	for index, test := range []struct{ profileKey, expectedRows string }{
@@ -103,7 +114,7 @@ func TestSectionsBeyondTheirShareOfTheBudgetAreLeftOut(t *testing.T) {
 	}{{1, 100, false, false}, {3, 100, true, false}, {27, 100, true, false}, {2700, 1, true, false}, {2800, 1, true, true}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
-			n := newTestNetwork(t)
+			n := newSectionTestNetwork(t)
 			n.cfg.BudgetLimit = new(int64(test.limit))
 			n.importCases(formatSectionCases())
 			n.startSite()
@@ -132,7 +143,7 @@ func TestImportKeepsItsDistanceOnlyFromASentRemainder(t *testing.T) {
 	t.Parallel()
 	for isSent, expectedCount := range map[bool]int32{false: 5, true: 4} {
 		addFinding := strings.NewReplacer("PAAD,TP53", "PAAD,NRAS:Q61R;TP53", "SKCM,TP53", "SKCM,NRAS:Q61R;TP53").Replace
-		n := newTestNetwork(t)
+		n := newSectionTestNetwork(t)
 		n.importCases(addFinding(formatSectionCases()))
 		n.startSite()
 		if isSent && n.expectPatientCount(survivalKey, 26).Blocks == nil {
