@@ -157,6 +157,8 @@ class Client:
         try:
             with self._opener.open(request, timeout=timeout_seconds) as response:
                 document = _decode_object(response.read())
+        except TimeoutError:
+            return  # The call's deadline has passed too, and its cause is "no response".
         except (OSError, http.client.HTTPException) as error:
             attempts.put(_Attempt(url, str(error)))
             return
