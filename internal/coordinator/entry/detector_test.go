@@ -189,3 +189,18 @@ func TestSiteBehindASilentRelayIsNoStraggler(t *testing.T) {
 		}
 	}
 }
+
+// After a partition that separated a region and its backup region, no presence changes, so only time can end the verdict.
+func TestOfflineSitesWithWorkingStreamsBecomeOnline(t *testing.T) {
+	f := newDetectorFixture(t)
+	f.runPoll()
+	for _, site := range f.trackedSites[:minOutageSiteCount] {
+		site.workedAt, site.offlineUntil = f.now-2*offlineDelay, f.now+maxRecoveryTime
+	}
+	for range 1 + stalePresenceTime/detectorPollInterval {
+		f.runPoll()
+	}
+	if f.isFirstSiteOffline() {
+		t.Errorf("a site with a working stream is offline for a further %v", f.trackedSites[0].offlineUntil-f.now)
+	}
+}

@@ -246,7 +246,9 @@ func (d *detector) hasHomeStream(site *siteTracker, now time.Duration) bool {
 func (m *Machine) updateSites(now time.Duration) {
 	var unresponsive []*siteTracker
 	for _, site := range m.trackedSites {
-		if m.updateSite(site, now) >= siteFailed && len(site.relays) > 0 {
+		// A site with a working stream can still be offline for stalePresenceTime, which an outage must not renew.
+		state := m.updateSite(site, now)
+		if state >= siteFailed && len(site.relays) > 0 && !site.hasWorkingStream(now) {
 			unresponsive = append(unresponsive, site)
 		}
 	}
