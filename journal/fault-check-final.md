@@ -1,0 +1,86 @@
+# Fault check of the whole release at 400 sites
+
+## Problem
+
+Earlier checks each covered one change, on smaller networks and for a few minutes. A model that wrote none of the product recorded 400 sites with every new feature through 36 faults, and checked the record against the brief and the manual.
+
+**One promise broke.** After a short split of the network, entries kept healthy sites `offline`, and saved 34 escalations that the network's own fault had caused.
+The processors were saturated in most periods, so the record says little about availability and nothing about the latency targets.
+
+## Promises and checks
+
+The record is of commit acc6e9d3. It has 133,209 answers from 660 s at 208 new ids a second. At its end all nodes were killed and restarted, and every id was read.
+`tools/promisecheck` made the checks of its README, and a Python script the others.
+
+| promise | check | result |
+|---|---|---|
+| One id has one saved answer, and a 404 after a 503 is final. | All 610,783 requests, with racing submissions of the same and of another profile. | held; 190 of 9,709 ids with only 503 had been saved |
+| A site counts once, and an answer is recomputed exactly. | The lists of every answer. A coordinator verified 48,872, and the Python verifier 188. | held |
+| No budget is exceeded, and none falls. | 131,346 samples, against 1,971,586 releases that coordinators received. 23 sites passed 85% of their limits and 16 ran out; 438 answers had an outdated replay. | held |
+| There is no suggestion below the coverage, which is a lower bound. | Every answer. For 6,846, the case files: 944,270 packets had exactly their counts. | held |
+| Withheld bounds total at most 5%, and a rare profile has none. | 11,631 packets documents. Over half of all answers had a withheld packet. | held |
+| A withdrawn patient is in no later packet. | 169,152 packets of 12 sites with 257 withdrawals and 254 imports; see below. | held |
+| A patient whom an import removes is in no later packet. | The same packets. | 3 had one, within 1.1 s of an import's exit; see the findings |
+| Two packets keep the guard's distance. | 195,821 patient sets from the case files, and 10,763 from the audit logs of all disks. | held |
+| No patient id leaves a hospital. | A marker in every id, searched for in the recorded bodies and in 8.7 GB of coordinators' and store nodes' data. | held |
+| A follow-up is saved exactly once. | 8,646 follow-ups: one further answer under the first candidate id and none under the second, a final state that never changes and fits both answers, and none left pending. | held |
+| It is saved within 60 s of the return. | From the return of the last site that the first answer lacked. | median 6 s, p99 52 s, **at most 250 s**; the cause was not isolated |
+| A consultation returns saved answers. | 1,264 consultations, against the final reads. | held |
+| A requester has at most 150 profiles. | 15 requesters who asked until 429 and beyond. | held; the fewest was 114 |
+| The sites confirm an answer. | `verify --attest`. | no discrepancy, but only 3 commands gave a total; another 47 did in two smaller runs |
+| The network's own fault is never saved as an escalation. | 10,454 escalations for coverage: would the sites that no fault touched have met it? | **broken 34 times** |
+| Every call ends within 3 s. | The Python client's calls, outside the loss of a store majority. | **missed** by 2,273 of 75,255 |
+
+Each of the 12 changing sites repeated this round: copy the disk or take a backup; ask about a patient; withdraw the patient; crash, restart or return on that copy; ask again; import; ask again.
+Seven patients a site were its only ones with a therapy, so any count of that therapy shows them, in a block or an earlier packet too. That needs no code of the product, and 34,401 packets showed one before the withdrawal.
+For the other patients and for regimens, a temporary program listed each release's patients with the code of `site audit --patient`.
+
+**The checks can fail.** Fifteen changes to this record each failed their check in the script, and seven changes to a smaller one failed theirs in `promisecheck`.
+A build that replies before the save, ignores shed sites and overlooks its first follow-up failed the checks of all three.
+Its fourth defect, an ignored withdrawal, tested nothing, because `site withdraw` itself exited with 1.
+
+## Conditions
+
+The sites had 200 to 20,000 patients, a tenth of the usual cohorts, in 30 regions and so without an entry tier. Regions were up to 80 ms apart, 1% of the replies stalled, and each site was paused 1% of the time.
+Each coordinator, each store node and each region's sites had a network namespace. The store nodes shared a disk, and the other nodes a memory file system. The seeds were 880417 and 990517.
+
+A Python client sent most ids: 40% with `follow_up`, and a seventh each with regimens, with `after` or `ecog`, and with another endpoint. It left a coordinator after a failure or 0.6 s. The Go client sent 30 a second.
+Most faults lasted 8 s, and the next began 7 s later, or once the nodes were ready.
+
+| subject | faults |
+|---|---|
+| sites | a tenth killed and paused, a third killed, 3 regions' sites cut off, 20 on old disks, 8 on empty disks and then restored |
+| coordinators | 6 to 9 killed, paused, cut off, cut off from the store, on old and on empty disks; restarts beside a paused sibling |
+| store nodes | two killed, paused, paused repeatedly, cut off, on old and on empty disks; three killed; one dead while four crash; a rolling restart |
+| a region with a store node | killed for 8 s and for 2 s, paused, on old and empty disks, cut off at once, in one direction, by nodes and by paths; killed and cut off with its backup region; two killed |
+| the network | split into 12 and 18 regions; all nodes killed |
+
+The nodes and clients had 16 of 32 cores, while a full test run used the others. The 16 were 80 to 91% busy in nearly every period, and the median was 548 ms before the first fault.
+Most of the 28,374 503s at healthy coordinators were refusals of admission, in bursts when nodes restarted or reconnected. The first burst, and one in a repeat, began with a `verify --attest`, which makes all 400 sites read their logs on the same cores.
+
+## Findings
+
+**Healthy sites stayed offline after a split.** The split lasted 8 s, so the connections survived, and no relay of the smaller side had a new stream to report.
+An offline site with an unchanged presence stays offline for 2 s more. `updateSites` counted such sites as unresponsive although they were online, found them to be an outage, and renewed the state without end.
+Every entry of the larger side still asked them, but waited for none, until it was restarted two minutes later. A single region escapes this, because its sites' streams to the backup region resume.
+
+| the same split alone, at 113 ids a second | answers | with a healthy site `offline` | escalations that the split caused |
+|---|---|---|---|
+| acc6e9d3 | 6,196 | 482 | 7 |
+| 80458a65, with sites that have a working stream left out of an outage | 5,945 | 0 | 0 |
+
+**An import can exit with 0 before it takes effect.** One ended just as the store returned from an outage, and the running site published the version 1.5 s later.
+The command raises the site's bounds and prints "Stored, and not served yet" in that case, but the manual described this only for a stopped site. It now covers both. No withdrawal had such a delay.
+
+**Four store nodes served 7.6 s after they crashed beside a dead one,** which meets the 20 s. After a split, the last node was ready only 15 s after the end, in all three runs.
+
+## Wrong guesses
+
+- A consultation's answer seemed to differ from the saved one. It omits members with a zero value, and it can be the class-level answer, which has another id.
+- `promisecheck` rejected the documented `qualifiers` of a profile, which only a consultation's broader queries had.
+- A rehearsal with 36 sites had the same split, and did not show the offline sites.
+- One proxy process between the commands and the namespaces ran out of file descriptors after 8 minutes. From then on most calls of the Go client and all attestations failed, so the Go client's failures say nothing about the product.
+
+## Not checked
+
+The entry tier, the usual cohorts, power loss, mixed releases, token revocation, a rollback of the store's majority and the page. Each fault ran once. The scripts are not in the repository.
