@@ -1,4 +1,6 @@
-package transport_test
+// Package noncereuse holds a test that replaces the process's source of randomness. It needs its own
+// test binary, because the connections of other tests can still read that source while they close.
+package noncereuse
 
 import (
 	"bytes"
