@@ -40,8 +40,7 @@ type testCluster struct {
 	// prepareServer, if set, runs between Open and Run.
 	prepareServer func(*Server)
 	// clientBytes counts what the clients have sent.
-	clientBytes       atomic.Int64
-	closedStreamCount atomic.Int64
+	clientBytes atomic.Int64
 	// streams has each *pausableConn as a key.
 	streams sync.Map
 }
@@ -53,9 +52,9 @@ type testNode struct {
 	// address is nil while the node is stopped.
 	address  atomic.Pointer[string]
 	isPaused atomic.Bool
-	// shouldPauseAtFetch pauses the node before it receives a long request.
-	shouldPauseAtFetch atomic.Bool
-	stop               func()
+	// beforeFetch, if set, runs before the node receives a long request.
+	beforeFetch atomic.Pointer[func()]
+	stop        func()
 }
 
 // newCluster returns stopped nodes with empty in-memory disks, which can lose unsynced writes.
@@ -141,8 +140,8 @@ type pausableConn struct {
 }
 
 func (p *pausableConn) Write(data []byte) (int, error) {
-	if len(data) > 10_000 && p.receiver.shouldPauseAtFetch.Load() {
-		p.receiver.isPaused.Store(true)
+	if beforeFetch := p.receiver.beforeFetch.Load(); beforeFetch != nil && len(data) > 10_000 {
+		(*beforeFetch)()
 	}
 	for !p.isClosed.Load() && (p.receiver.isPaused.Load() || p.sender != nil && p.sender.isPaused.Load()) {
 		time.Sleep(5 * time.Millisecond)
@@ -155,7 +154,6 @@ func (p *pausableConn) Write(data []byte) (int, error) {
 
 func (p *pausableConn) Close() error {
 	p.isClosed.Store(true)
-	p.cluster.closedStreamCount.Add(1)
 	return p.Conn.Close()
 }
 

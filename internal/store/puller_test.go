@@ -3,7 +3,10 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -57,24 +60,27 @@ func (c *testCluster) awaitCopies(nodes ...*testNode) {
 	}
 }
 
-func TestPausedSourceDoesNotHoldUpRecovery(t *testing.T) {
+// The source keeps sending heartbeats, so before peerCallTimeout only the expiry of its catchUpLease lets the node recover.
+func TestStalledSourceDoesNotHoldUpRecovery(t *testing.T) {
 	c := startCluster(t, 5)
 	empty, source, others := c.nodes[0], c.nodes[1], c.nodes[2:]
 	c.wipe(empty)
 	c.fill(2000, c.nodes[1:]...)
 	c.awaitCopies(c.nodes[1:]...)
-	source.shouldPauseAtFetch.Store(true)
+	var isSourceStalled atomic.Bool
+	source.beforeFetch.Store(new(sync.OnceFunc(func() {
+		for range peerWorkerCount {
+			source.peerCalls <- func() { <-t.Context().Done() }
+		}
+		isSourceStalled.Store(true)
+	})))
 	for _, node := range others {
 		node.isPaused.Store(true)
 	}
 	c.start(empty)
-	require.WaitUntil(t, testTimeout, "the node fetches from the source", source.isPaused.Load)
+	require.WaitUntil(t, testTimeout, "the node fetches from the source", isSourceStalled.Load)
 	for _, node := range others {
 		node.isPaused.Store(false)
 	}
-	closedCount := c.closedStreamCount.Load()
-	c.awaitReady(empty)
-	if c.closedStreamCount.Load() != closedCount {
-		t.Error("the node recovered only after the heartbeat had closed the connections of the paused peer")
-	}
+	require.WaitUntil(t, peerCallTimeout-5*time.Second, "the node recovers from the other peers", func() bool { return empty.CheckReady() == nil })
 }
