@@ -50,3 +50,7 @@ The p99 of windows of 2 s was 420 to 1,670 ms before, during and after them, so 
 - With a second processor each, the coordinators used about a quarter more CPU. The build changed too, so the cause is not isolated.
 
 The next attempt should cut segments: one response per relay and round in place of one per status, and fewer wakeups of a site than 25 a second.
+
+## With cohorts of the usual size
+
+The runs above had small cohorts, and preceded the direct ledger writes and the responses that late replies share. The question is what the two rates and a region's failure cost without that easing.
