@@ -12,7 +12,7 @@ Each of five groups has a virtual machine of 8 AMD EPYC cores for 12 coordinator
 Loss applies in each direction between all of these, and not to the clients. Each run starts a copy of the cluster as it was before any query, and lasts 30 s at 200 queries/s.
 An instrumented build logged each gather's phases and responses. Its file and the load's report give the figures below.
 
-**The hosts were oversubscribed.** The 16 machines together lost 8 to 19 cores to steal time, while they used about 28. A machine's share changed from minute to minute,
+**The hosts were oversubscribed.** Before the final runs, the 16 machines together lost 8 to 19 cores to steal time, while they used about 28. A machine's share changed from minute to minute,
 so choosing the quietest 16 of 28 helped little. A machine's packets pass through one thread in user space. Where a coordinator machine lost over 3 cores, that thread could not keep up, and the run measures the host.
 
 ## The first runs
@@ -56,3 +56,33 @@ Without loss it sent 34 requests per gather, against 35 before, and had a p50 an
 
 **Not kept: less slack on two paths** (a quarter of the lead, and 5 ms more for the copy). It was meant to leave more time for a repair. It raised the packets per query from about 900 to 1,048 and 1,194.
 One run had a p50 and p99 of 220 and 849 ms, and the other failed 74 queries.
+
+## Final runs
+
+Commit e5dbecdc without instrumentation, on the quietest 16 of 27 machines, all of 8 cores. The rows are in order, and the machine with the most steal was replaced after the third.
+Every run re-read all answers and recomputed over 2%, without a violation. Only the runs marked ✓ had the case files, which tell whether an escalation was needless; none was.
+
+| condition, seed | p50, p99 ms | failed calls | queries that waited | CPU ms | steal: most, all machines |
+|---|---|---|---|---|---|
+| no loss, 1 | 179, 272 | 0 | 1.8% | 63 | 2.1, 3.3 |
+| no loss, 2 | 1,479, miss | 2,294 of 6,000 | 26% | 97 | 4.6 at coordinators, 7.4 |
+| no loss, 7, 40 s ✓ | 1,113, miss | 2,111 of 8,000 | 27% | 93 | 4.8 at coordinators, 9.8 |
+| no loss, 2 | 168, 258 | 0 | 0.9% | 61 | 0.3, 1.2 |
+| no loss, 3 | 169, 234 | 0 | 0.9% | 60 | 0.4, 1.4 |
+| no loss, 7 ✓ | 172, 275 | 0 | 1.2% | 62 | 0.6, 1.7 |
+| slow disk, 7 ✓ | 242, miss | 426 of 6,000 | 31% | 124 | 0.4, 2.2 |
+| 1% loss, 2 | 193, 412 | 0 | 2.7% | 79 | 1.8 at a store node, 3.7 |
+| 1% loss, 7 ✓ | 205, 448 | 0 | 4.0% | 81 | 3.8 at a store node, 5.8 |
+
+A third run with loss sent no query, because its client started before the coordinators. The third release was not run.
+
+**All three targets are missed,** the first and the last on quiet hosts.
+
+- **No loss.** Of the slowest 60 queries, 17 to 40 waited for a late site, and 13 to 33 had a slow save. The mean save is 45 ms, but that of the slowest 60 is 70 to 120.
+  The [earlier suspect](field-measurements.md#what-the-slowest-queries-waited-for) for those saves is the congestion window. They were not traced again, and are the next thing to trace.
+- **1% loss.** Of the slowest 60, 28 and 36 waited for a late site, 23 and 10 had a long first round, and 7 and 10 a slow save. Queries for common profiles, which seldom need one site, had a p99 of 412 ms in the checked run.
+  The likely cause is a packet lost on both paths of one region, which costs TCP's timeout or a request to the backup region.
+- **Slow disk.** The disk completed 286 operations a second, and a ledger commit took 740 ms. The cheaper commits ended the needless escalations and most errors, but af72ff6 had no error and a p99 of 1,229 ms.
+  Rare profiles had a p50 of 2.5 s. 29% of the answered queries were sent more than once, and the packets per query rose from 600 to 1,430.
+- **A starved coordinator machine** fails 26 to 38% of the queries. Its regions hold a fifth of the patients, and count as shed because they still respond. Hedges and further requests then add about 60% to the packets.
+  A budget for hedges whose cause is the same at every entry was not built.

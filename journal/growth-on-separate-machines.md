@@ -49,8 +49,35 @@ The p99 of windows of 2 s was 420 to 1,670 ms before, during and after them, so 
   Wrong guess: that those hedges were the 8 segments.
 - With a second processor each, the coordinators used about a quarter more CPU. The build changed too, so the cause is not isolated.
 
-The next attempt should cut segments: one response per relay and round in place of one per status, and fewer wakeups of a site than 25 a second.
+That suggested cutting segments: one response per relay and round in place of one per status, and fewer wakeups of a site than 25 a second.
 
 ## With cohorts of the usual size
 
 The runs above had small cohorts, and preceded the direct ledger writes and the responses that late replies share. The question is what the two rates and a region's failure cost without that easing.
+
+The layout is the spread one, with `--unpinned`, one processor per coordinator and no `--max-cases`. The 15 machines were the quietest of 25 in a probe of 20 s.
+The imports took 154 to 248 s, and the first start 2 minutes, mostly for the catalogs. Each run starts a copy of that state, which is ready in 24 s. A machine used 13 to 16 GB.
+
+The check re-read every answer and recomputed a sample from its packets, without a violation. It had no case files, because comparing with them would have taken about 9 minutes per run.
+It then counts every escalation that a missing site could change as needless: 2.1 to 2.5% at 200/s. That is only an upper bound. With 400 sites it is 2.2% too, where runs with case files found none. The latencies count only errors as misses.
+
+| build | rate, duration, seed | p50, p99 ms | failed calls | mean forwarding, gather, wait, save ms | CPU ms | steal: most, all machines |
+|---|---|---|---|---|---|---|
+| 3920b55c | 200, 40 s, 7 | 288, 717 | 0 of 8,000 | 14, 221, 5, 52 | 180 | 1.7, 14.5 |
+| 5b0c3676 | 200, 30 s, 1; check aborted | 789, 2,078 | 5 of 6,000 | | | 5.4, 24.5 |
+| | 200, 40 s, 2 | 293, 545 | 0 of 8,000 | 13, 223, 5, 49 | 173 | 3.1, 10.4 |
+| 3920b55c | 1,000, 20 s, 7; not checked | 1,009, miss | 3,486 of 20,000 | | | 3.5, 14.0 |
+| | 1,000, 20 s, 1 | 1,197, miss | 4,394 of 20,000 | 35, 506, 3, 89 | 57 | 3.9, 16.6 |
+| | 200, 44 s, 1, a region fails | 351, 2,048 | 15 of 8,800 | 19, 311, 18, 66 | 180 | 3.2, 14.7 |
+| 5b0c3676 | 200, 40 s, 3, a region fails; not cold | 344, 2,152 | 1 of 8,000 | 22, 304, 28, 63 | 171 | 3.5, 11.7 |
+
+Here the gather includes the overlapping read of the store, which the first table omits. *Forwarding* is the request phase, which has the hop to the entry.
+
+- **200/s misses 250 ms already at the median.** The machines are 40% busy, and under 1% of the queries of the second clean run waited for a late site. The gather takes 220 ms against 100 on the wire.
+  The likely cause is the rounds, which lengthen with the queueing delay that steal time causes, at the slowest of 15 machines. No trace confirmed that.
+  The interfaces carried 1,300 packets and 660 KB per query. The 3,300 segments above [included the tunnels' own](field-layout.md#the-first-runs).
+- **1,000/s fails 17 to 22%,** and costs 57 ms of CPU against 35. Half of the answered queries had been sent more than once. One machine lost 3.5 to 3.9 cores in both runs, and the second run's first 503 named a site behind its relays.
+  The earlier 4% had small cohorts, two processors per coordinator and less steal, so the runs do not show which matters.
+- **A region's failure.** Its 20 sites, both coordinators and a store node were killed after 10 s, and started 14 s later. While they were down, the p50 of 2 s was 285 to 416 ms.
+  The return was worse: 950 to 1,760 ms for 4 s, with the only calls over 3 s. Those 20 sites loaded their evidence on the machine with the most steal, beside 120 live ones.
+  **The failure targets are missed.**
