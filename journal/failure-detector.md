@@ -138,3 +138,8 @@ and an overloaded entry finds no outage, so the wait went on until the sites ret
 | An overload excuses only a silence that began during it or up to 0.6 s earlier, and a query that waits for failed sites returns its credit. | 0 of 2,996 | 32 |
 
 The two changes were measured only together. The check of the answers did not finish in these runs.
+
+## Soak
+
+An entry's mean resident memory was 87, 112, 134, 139, 146, 149, 149 and 150 MB at intervals of 8 minutes, in an hour with 24 sites at 50 queries/s. Goroutines stayed level.
+An earlier run of 31 minutes was too short to show that. Its heap profile had the connections' dictionaries, the packet cache and the requesters' histories on top, which all have limits.
