@@ -19,6 +19,9 @@ It replaces all of them at once, sees at most half of its peers, and for 5 s ref
 | within 20 s, as a pacing authority could do | 8 of 6,000 | 67 |
 | **no setting: an upgraded coordinator joins the forwarders, and is one** | 0 of 20,000 | 62, of which 59 at a starting coordinator |
 
+That run ended after about 62 of the 68 coordinators. A second one upgraded every node, two coordinators or twelve sites at a time, and then raised the version.
+It failed 1 of 25,000 calls, while the sites restarted: that query waited for a site, and its retries had too little time.
+
 The first guess was that the handshakes of all coordinators saturated the shared cores, so that pacing would suffice. It does not, and it cannot be slower:
 a coordinator leaves its forwarders 30 s after its own change, while the others still need them.
 
