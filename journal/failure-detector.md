@@ -106,7 +106,7 @@ The entry counted the sites' 3 s from its own loss of contact, so they became of
 
 A returning store node raises the crash vector, and each accept in flight is refused, prepared again and repeated: 40 + 82 + 82 ms in place of 82, for about 60 ms.
 That is 0.6% of the queries of a simulated outage, whose p99 is the third slowest of 230. Any change of the messages' timing therefore moved some case over 300 ms.
-The test now gives those saves their own limits, which is **less strict**. Neither repair was built:
+A version of the test gave those saves their own limits in every case, which was less strict. A review restored the limit over all queries, except in the one case that the known issue names. Neither repair was built:
 
 - Preparing again as soon as the entry learns of the vector helps only saves that have not sent their accept. Those already stay below 300 ms.
 - Nodes that have not restarted could take an accept of the earlier epoch. But they discard their promises when the vector changes, the finality of a 404 rests on that, and the earlier release refuses it. It needs a new protocol version and a new model.

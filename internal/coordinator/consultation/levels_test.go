@@ -114,3 +114,12 @@ func TestSmallRegimenRowsAreAskedWithoutTheTestResult(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueOtherEndpointsAreShownOnlyByClass(t *testing.T) {
+	const few = "too_few_sites"
+	tumor := client.Profile{CancerType: "GB", TherapyLevel: client.LevelRegimen}
+	result := buildForProfile(t, tumor, map[string]string{
+		"q": few, "q:no_next_treatment_6m": few, "q:alive_12m": "ample", "q:c": few, "q:c:no_next_treatment_6m": few, "q:c:alive_12m": few,
+	}, true)
+	require.KnownIssue(t, result.GetClosest().hasFigures(), true, false)
+}

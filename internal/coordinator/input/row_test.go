@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestStageCellCanStateTheExtentOfDisease(t *testing.T) {
@@ -27,5 +28,17 @@ func TestStageCellCanStateTheExtentOfDisease(t *testing.T) {
 		if actual != expected {
 			t.Errorf("%+v gives %q, expected %q", row, actual, expected)
 		}
+	}
+}
+
+func TestKnownIssueOrdinaryWordingIsRefused(t *testing.T) {
+	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }}
+	for _, row := range []Row{
+		{CancerType: "colon adenocarcinoma, adjuvant"},
+		{CancerType: "IDC", Findings: "premenopausal"},
+		{CancerType: "HGSOC", Findings: "platinum-resistant"},
+		{CancerType: "LUAD", Findings: "BRAF G469A (class 2)"},
+	} {
+		t.Run(row.CancerType+" "+row.Findings, func(t *testing.T) { require.KnownIssue(t, parser.ParseRow(row).Profile != nil, true, false) })
 	}
 }
