@@ -109,6 +109,7 @@ func TestLateLinkKeepsTypedText(t *testing.T) {
 func TestArrivingAnswerAndViewChangeLeaveTextUncommitted(t *testing.T) {
 	b, gate := startPendingQuery(t)
 	b.click(".profile-form .actions button:last-child")
+	b.waitForText("#interpretation", "Enter a cancer type")
 	b.typeInto("#finding", "KRAS G12C")
 	gate.releaseRequests()
 	b.waitForText("#answer", "LUAD")
@@ -123,6 +124,7 @@ func TestArrivingAnswerAndViewChangeLeaveTextUncommitted(t *testing.T) {
 func TestReloadKeepsTheNextPatient(t *testing.T) {
 	b, gate := startPendingQuery(t)
 	b.click(".profile-form .actions button:last-child")
+	b.waitForText("#interpretation", "Enter a cancer type")
 	b.fillInput("#cancer-type", "PAAD")
 	b.run(chromedp.Reload())
 	gate.releaseRequests()
