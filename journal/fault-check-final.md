@@ -4,8 +4,9 @@
 
 Earlier checks each covered one change, on smaller networks and for a few minutes. A model that wrote none of the product recorded 400 sites with every new feature through 36 faults, and checked the record against the brief and the manual.
 
-**One promise broke.** After a short split of the network, entries kept healthy sites `offline`, and saved 34 escalations that the network's own fault had caused.
-The processors were saturated in most periods, so the record says little about availability and nothing about the latency targets.
+**One promise broke.** After a short split of the network, entries kept healthy sites `offline`, and saved 34 escalations that the network's own fault had caused. Commit 1735c7e4 corrects that.
+A [repeat](#the-repeat) on the corrected code had no such escalation after the split, but one other, during an overload of almost three minutes whose cause is unknown.
+The processors were saturated in most periods, so the records say little about availability and nothing about the latency targets.
 
 ## Promises and checks
 
@@ -56,7 +57,7 @@ Most faults lasted 8 s, and the next began 7 s later, or once the nodes were rea
 | the network | split into 12 and 18 regions; all nodes killed |
 
 The nodes and clients had 16 of 32 cores, while a full test run used the others. The 16 were 80 to 91% busy in nearly every period, and the median was 548 ms before the first fault.
-Most of the 28,374 503s at healthy coordinators were refusals of admission, in bursts when nodes restarted or reconnected. The first burst, and one in a repeat, began with a `verify --attest`, which makes all 400 sites read their logs on the same cores.
+Most of the 28,374 503s at healthy coordinators were refusals of admission, in bursts when nodes restarted or reconnected. The first burst, and one in a shorter run, began with a `verify --attest`, which makes all 400 sites read their logs on the same cores.
 
 ## Findings
 
@@ -72,7 +73,29 @@ Every entry of the larger side still asked them, but waited for none, until it w
 **An import can exit with 0 before it takes effect.** One ended just as the store returned from an outage, and the running site published the version 1.5 s later.
 The command raises the site's bounds and prints "Stored, and not served yet" in that case, but the manual described this only for a stopped site. It now covers both. No withdrawal had such a delay.
 
-**Four store nodes served 7.6 s after they crashed beside a dead one,** which meets the 20 s. After a split, the last node was ready only 15 s after the end, in all three runs.
+**Four store nodes served 7.6 s after they crashed beside a dead one,** which meets the 20 s. After a split, the last node was ready only 15 s after the end in three runs, and 6.5 s in the repeat.
+
+## The repeat
+
+Commit 57cda165 ran the same faults with the seed 990519, again beside other programs: 113,287 answers from 729 s at 200 new ids a second. The last fault, a further empty store disk, was skipped because earlier recoveries had taken too long.
+The proxy was split into six processes, and an import counted from its publication. The 15 changes to the record again failed their checks.
+
+| subject | result |
+|---|---|
+| saved answers, double counts, budgets, coverage, withheld packets, the guard, patient ids, limits | held; 47,089 answers verified, and 198 in Python |
+| 233 withdrawals and 230 imports | held, also for removed patients |
+| 6,873 follow-ups | each exactly once; median 8 s, **p99 239 s** from the return |
+| attestations | no discrepancy in 8 answers |
+| healthy sites `offline` after the split | none |
+| the network's own fault as an escalation | **1** of 8,879 |
+| calls outside the loss of a store majority | **28,923 of 104,633 failed**, 24,675 of them in seven consecutive periods |
+
+**The network was overloaded for almost three minutes.** That began when a region returned on old and empty disks, and ended when three store nodes were killed, which removed the load. In five of those periods, 69 to 99% of the calls failed.
+The 16 cores were 82 to 90% busy, the Python client ran 0.4 s behind its schedule, and its retries raised the submissions to about 500 a second. In the first record, at most 17% of the calls failed in those periods.
+Whether other programs took the processors, or the retries and reconnections sustained the overload by themselves, was not isolated. A run on idle processors should decide that.
+
+During it, 2,226 answers listed a running site as `offline`. The sites that were examined were all among the 12 that kept withdrawing and importing.
+The one escalation lacked such a site, which had logged that it reached no coordinator of its region during a withdrawal of 36 s. That follows the rule for a site without a stream, but load was the likely cause.
 
 ## Wrong guesses
 
