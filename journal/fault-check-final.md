@@ -97,6 +97,23 @@ Whether other programs took the processors, or the retries and reconnections sus
 During it, 2,226 answers listed a running site as `offline`. The sites that were examined were all among the 12 that kept withdrawing and importing.
 The one escalation lacked such a site, which had logged that it reached no coordinator of its region during a withdrawal of 36 s. That follows the rule for a site without a stream, but load was the likely cause.
 
+## On idle processors
+
+Commit 89c9d6c7 ran the repeat's seed and all 36 faults on 32 cores, with no other program beside it: 143,072 answers from 660 s at 209 new ids a second.
+It has both twice the cores and no competition, so it does not show which of the two ended the overload.
+
+| subject | result |
+|---|---|
+| saved answers, double counts, budgets, coverage, 304 withdrawals, 300 imports | held; 52,273 answers verified, and 183 in Python |
+| the network's own fault as an escalation; healthy sites `offline` | none of 10,316; none |
+| 7,987 follow-ups | each exactly once; median 6 s, p99 30 s, at most 127 s from the return |
+| calls outside the loss of a store majority | **154 of 96,498 failed** |
+| the check `privacy/catalog` | **failed for one answer** |
+
+That check expects a bound of 0 for a variant with two patients at each site. The answer came during the split, when no holder of the catalogs of ten regions was reachable.
+Exactly their sites had a bound, which is then the roster's rounded total and does not depend on the profile. So nothing about the variant was disclosed, and the check's assumption is wrong there.
+That is the reading of one of the code's authors. The check is unchanged, and nobody else has reviewed the case.
+
 ## Wrong guesses
 
 - A consultation's answer seemed to differ from the saved one. It omits members with a zero value, and it can be the class-level answer, which has another id.
