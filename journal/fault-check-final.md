@@ -110,9 +110,22 @@ It has both twice the cores and no competition, so it does not show which of the
 | calls outside the loss of a store majority | **154 of 96,498 failed** |
 | the check `privacy/catalog` | **failed for one answer** |
 
-That check expects a bound of 0 for a variant with two patients at each site. The answer came during the split, when no holder of the catalogs of ten regions was reachable.
-Exactly their sites had a bound, which is then the roster's rounded total and does not depend on the profile. So nothing about the variant was disclosed, and the check's assumption is wrong there.
-That is the reading of one of the code's authors. The check is unchanged, and nobody else has reviewed the case.
+That check expected a bound of 0 for a variant with two patients at each site. The answer came during the split, when no holder of the catalogs of ten regions was reachable.
+A second model that wrote none of the product examined it, and found **the check wrong**. Each of the 140 positive bounds was the site's total of patients in its case file, rounded up to a power of two.
+The catalog publishes that total, and it does not depend on the profile. The other 29 missing sites had the same two patients, and a bound of 0.
+
+The check now accepts exactly that total, computed from the case files, and only in a region of which no site was heard. It passes on the recorded answer.
+It fails on four changed copies: with a bound of 4 in an unreached region, with twice the total there, and with 4 or the total at a late site of a reached region.
+
+| cause of a failed call | calls | when |
+|---|---|---|
+| Five coordinators refused admission. The client then stopped, with at least 1.5 s left. | 120 | six bursts of 1 to 3 s: after restarts and reconnections, and once without a fault |
+| A paused or killed site counted as shed for over 2.3 s, in the hedges too. | 16 | within 2 s of such a burst |
+| The client chose only, or nearly only, paused or cut-off coordinators. | 9 | the split, and a pause of coordinators |
+| Four healthy coordinators waited for the check of a requester's limit. | 1 | the requester's first coordinator had lost the store |
+| Calls of the Go client, which were not classified | 8 | |
+
+Five follow-ups took over 60 s. Four lacked 136 to 169 sites. By the code, an attempt was saved only if it heard all of those at once, and 1% of the sites were always paused.
 
 ## Wrong guesses
 

@@ -34,6 +34,7 @@ type course struct {
 type caseFile struct {
 	courses            []course
 	indexesByCriterion map[string][]int
+	patientCount       int // with or without a course
 }
 
 func (p *tumorProfile) listCriteria() (criteria []string) {
@@ -75,8 +76,10 @@ func readCaseFile(path string) (*caseFile, error) {
 	}
 	file := &caseFile{indexesByCriterion: map[string][]int{}}
 	regimenIndex := slices.Index(rows[0], "regimen")
+	patientIDs := map[string]bool{}
 	for _, row := range rows[1:] {
 		patientID, cancerType, stage, line, therapy, outcome, biomarkers := row[0], row[1], row[2], row[3], row[4], row[5], strings.Split(row[6], ";")
+		patientIDs[patientID] = true
 		if outcome == "" {
 			continue
 		}
@@ -97,6 +100,7 @@ func readCaseFile(path string) (*caseFile, error) {
 			file.courses[len(file.courses)-1].regimen = row[regimenIndex]
 		}
 	}
+	file.patientCount = len(patientIDs)
 	return file, nil
 }
 

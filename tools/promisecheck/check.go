@@ -39,6 +39,7 @@ type checkInput struct {
 	faults                      []fault
 	changes                     []evidenceChange
 	scans                       []*scanResult
+	totalBounds                 map[int][]int // by site index; see readTotalBounds
 }
 
 // violations maps the name of a check to a description of each violation.

@@ -93,6 +93,11 @@ func checkFiles(paths inputPaths, historyPaths []string) error {
 	if len(input.requests) == 0 {
 		return fmt.Errorf("history files %q hold no request", historyPaths)
 	}
+	if paths.cases != "" {
+		if err := input.readTotalBounds(paths.cases); err != nil {
+			return err
+		}
+	}
 	printStatistics(os.Stdout, &input)
 	found := checkPromises(&input)
 	if paths.cases != "" {

@@ -115,8 +115,8 @@ func checkPrivacy(found violations, in *checkInput) {
 		if packets.SchemaError != "" {
 			found.add("privacy/schema", "%s: %s", packets.QueryID, packets.SchemaError)
 		}
-		if bound := packets.HeardBound + packets.UnheardBound; isProbe[packets.Digest] && bound > 0 {
-			found.add("privacy/catalog", "%s: the catalog bounds of a variant with two patients per site sum to %d, expected 0", packets.QueryID, bound)
+		if bound := in.sumProfileBounds(packets); isProbe[packets.Digest] && bound > 0 {
+			found.add("privacy/catalog", "%s: the bounds of a variant with two patients per site sum to %d without the totals of unreached regions, expected 0", packets.QueryID, bound)
 		}
 	}
 }

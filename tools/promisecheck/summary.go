@@ -108,6 +108,7 @@ type packetsSummary struct {
 	HeardBound         int
 	UnheardBound       int
 	WithheldBounds     map[int]int // by site index; UnheardBound includes them
+	UnreachedBounds    map[int]int // see listUnreachedBounds; only for the probe profile
 	StaleSites         []int       // indexes of the sites whose packet has an unsent bound
 	SitePatientCounts  []int32     // by site index
 	SiteCountsHashes   []uint32    // hashCounts of each packet, by site index
@@ -218,6 +219,9 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		} else if site.Reason != "duplicate" || document.MethodVersion >= 3 {
 			summary.UnheardBound += site.CatalogBound
 		}
+	}
+	if document.Profile.formatKey() == probeProfileKey {
+		summary.UnreachedBounds = document.listUnreachedBounds(sites)
 	}
 	summary.WithheldBounds = map[int]int{}
 	for _, withheld := range document.Withheld {
