@@ -91,7 +91,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [What a saturated coordinator spends](saturated-coordinators.md) | current |
 | [Responses for each gather](relay-responses.md) | current |
 | [Standby stream to the backup region](standby-stream.md) | current |
-| [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |
+| [Forwarders: a linear number of connections](forwarding.md) | superseded by [entry-tier](entry-tier.md) |
 | [An entry tier](entry-tier.md) | current |
 | [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
 | [The field layout at network version 4](field-layout.md) | current |

@@ -18,18 +18,71 @@ Each outdated script was run again with only the adaptation below.
 | `stress/import-saves-escalations` | The control's profile has no clear benefit | any answer with all sites is accepted, and the import may take 400 s | passed before the last fixes; not completed after them | `TestHoldDelaysFirstReleasesUntilTheImportEnds` and `TestSiteThatDefersEveryRequestNeverTimesOut` |
 | `record/import-hold-escalation` | Its added rows lack the new `ecog` column of the synthetic cases | a 14th field | passes | the same two |
 
-`store/slow-link-refill-livelock` is not outdated, but the shared machine saved too few answers in its 140 s. It passed with more time for that preparation on commit ebfdaef, and has not been completed since.
+A second model, which wrote neither the changes nor those tests, put each script's fault back into the product. The listed test failed with each of the ten mutants:
+
+| scripts | mutants |
+|---|---|
+| dashed short year | the form is refused before the order applies; the declared order is ignored |
+| one row per drug | the course keeps only its first row's drugs |
+| consultation deadline | the consultation has 7 s; each of its queries has its own 3 s |
+| unflagged small site | missing sites with under 3% of the patients are ignored; a likely change is not awaited |
+| restore | `token resume` leaves the store's definition |
+| both import holds | the site sends no deferral; the relay ignores it |
+
+`store/slow-link-refill-livelock` is not outdated, but a busy machine saves too few answers in its 140 s of preparation. It passes unchanged if it has 16 idle cores for that time.
 
 `stress/restart-during-import-saves-escalations` is not outdated either. It allows 60 s for a dry run of 200,000 patients on one core, and such an import took 63 CPU-seconds.
 It passed once on 16 reserved cores, and exceeded that limit there on commit 1735c7e4, before its check. On shared cores, its cluster did not start within 90 s.
 
 `network/calls-fail-after-heal` passed in one review and failed in the next. That was a [regression](early-refusal.md#the-end-of-a-partition) which it finds in only some runs, and is fixed.
 
-The two patches of Go tests are for the first release. Five of the six tests of the store's patch are in the project under their names or a shorter one,
-and `TestNoFlippedBitOpensDatabaseWithGap` stands for the damaged manifest. The other patch does not apply, and mostly asserts nothing.
-
 In `record/import-hold-escalation` the site of 200,000 patients took 18.4 s from writing its version to the import's end, and 48 of 73 queries got no answer.
 Release 26a3691 took 6.4 s, with 17 of 24. That is one run each, on a loaded machine.
+
+## The first release's patches
+
+Two patches of Go tests for commit 4eecf71 no longer apply. Four of the six tests of the store's patch are in the project under their names.
+The other patch only logs, so its counterparts assert what it printed. Two of its tests were experiments on latency and on `testing/synctest`, with no fault to show.
+
+| scenario | the project's test |
+|---|---|
+| a backup of a corrupt filter block | `TestBackupRefusesCorruptFile` |
+| a flipped bit in the manifest | `TestDamagedFilesLoseNoValue`, with the same bit, and `TestNoFlippedBitOpensDatabaseWithGap` |
+| a relay replies for sites that it was not asked about | `TestRelayCannotReplyForASiteOutsideItsPlan` |
+| a registration of an unknown format | `TestUnreadableRegistrationCostsNothingWhileItsSiteResponds` |
+| a catalog of an unknown format, or with an oversized bound | `TestFaultyCatalogCostsNothingWhileItsSiteResponds`; these had no test, and passed at once |
+| a site fills the store | `TestSiteReachesOnlyItsOwnRegisters`, `TestSiteUploadsOnlyIntoItsUnregisteredSlot` |
+| a constant delay at the sites refuses queries or reads | `TestConstantDelayAtEverySiteCausesNoRefusalAndSlowsNoRead` |
+| a message has one more field | `TestMessagesSkipUnknownFieldsAndRefuseTruncation` |
+| a vector is out of range | `TestOverflowingCountersDisableNothing` |
+| a coordinator writes any key | `TestWritesAreAuthorizedByKeyAndRole` |
+| the requester limit costs round trips | `TestSignedInRequesterNeverWaitsForTheStore` |
+| unanswered calls retain values | `TestUnansweredCallRetainsNoValue` |
+
+## The third release's tests
+
+Commit 26a3691 has 1,691 test functions, and 154 of their names are gone. Each was traced to the commit that removed it.
+Where a reader was replaced, the removed inputs were run through the new one: 328 board lists, 96 regimen texts, 46 specimens, and the adjuvant texts and form entries.
+None gave a wrong value in silence. Most of the ambiguous ones now need a column's role or a review entry, and so do about ten ordinary lists.
+
+| removed tests | count | outcome |
+|---|---|---|
+| Board lists and the form: `web/table_test.go`, `web/findings_test.go`, `boardlist`, `query_file_test.go` | 46 | [Column roles](column-roles.md) replaced the heuristics, and no typed text is sent, so the word lists and the division of rows are gone. `ambiguous_lists.txt` keeps 157 refused lists. `TestEveryCellIsUsedOrNamed` became `TestOtherRowsAndSheetsAreNamed` and `TestMergedCellsApplyToTheirRange`. **Restored:** cells without a heading, error values, confirmations, a trailing or reopened gene |
+| Network version 2, the spellings of a requester, and the emulation of old parsers | 20 | The [code is deleted](minimum-network-version.md); `migration_test.go` covers the merge. **Restored:** the repeat of a record whose profile an earlier release arranged otherwise, and two limits of identities that still hold: a changed subject, and a service of the first release |
+| Import heuristics for remarks, specimens, settings and deaths | 17 | [Review items](review-file.md) replaced them. **Restored:** their inputs, as `unparsed_regimens.txt`, further specimens and `TestAdjuvantReasonInOtherWordsCountsNoCourse` |
+| Inferred successors of a patient id | 13 | The [hospital declares them](declared-patient-identity.md): `TestImportStopsUntilAVanishedIDIsDeclared`. **Restored:** the length from which a record is distinctive |
+| Forwarders and the second connection | 14 | The code is deleted. The [entry tier](entry-tier.md) has the same tests, except those of channels, which it lacks |
+| Witnesses | 3 | `detector_test.go`, see below |
+| Known issues that became limits of the fault model | 10 | The same scenarios as `TestFaultModel…` |
+| Other known issues | 18 | Fourteen are fixed, each with a test of the right behavior. `SmallNetworksIsolateOutcomes` is still open as `LeadingSetIsolatesOutcomes`. `DefiniteTextIsRefused` became a rule of the grammar. `NeedlessEscalationsInSmallNetworks` was not fixed: its 0.1% became targets of 0.4% and 0.2% by network size. `EarlierReleaseRefusesACorrectedProfile` concerned the second release |
+| `TestConfoundingStudyMeetsItsTargetsRepeatably` | 1 | Split: `TestAdjustmentCorrectsRecordedConfounders` has the targets at the same 100 trials, and `TestConfoundingStudyChecksEveryTargetRepeatably` the repetition. With an unrecorded confounder, the test is now the comparison with method 3 |
+| Renamed with their subject | 12 | Such as `TestSwitchSelectsThePairedCatalog`. `TestMethod2RecordsNoBoundOfADuplicate` has no subject, because no entry gathers by method 2 |
+
+## Duplicate and dead code
+
+A search for runs of six equal or equally shaped lines gave 534 pairs. Without tests, imports and struct declarations, 32 remain: the constants of frozen methods, flag declarations and short lock-and-call sequences.
+Only the client's warning codes are a copy, and a test now ties them to the method's. Five equal reads of the network file became one function.
+`deadcode` and `unused` found one method that only a test called. The rest of their reports are the WebAssembly entry points, test doubles, map keys and the sums that keep a prefetch from being optimized away.
 
 ## Replaced tests
 

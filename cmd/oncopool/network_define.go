@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"reflect"
 	"time"
 
@@ -34,7 +33,7 @@ func newNetworkDefineCommand() *cobra.Command {
 	isForced := flags.Bool("force", false, "switch now; an unprepared site is missing from answers until it has rebuilt")
 	return setStoreAction(command, time.Hour, func(ctx context.Context, store kv.Client, _ []string) error {
 		directory, output := command.Flag("dir").Value.String(), command.OutOrStdout()
-		network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+		network, err := loadAuthorityNetwork(directory)
 		if err != nil {
 			return err
 		}
@@ -68,7 +67,7 @@ func newNetworkDefineCommand() *cobra.Command {
 func proposeEditedDefinitions(ctx context.Context, directory string, logger *slog.Logger) {
 	var proposedFiles, previousFiles *config.DefinitionFiles
 	proposeIfEdited := func() error {
-		network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+		network, err := loadAuthorityNetwork(directory)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/rollout"
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/identity/pki"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -29,7 +28,7 @@ func newNetworkRaiseVersionCommand() *cobra.Command {
 	isForced := command.Flags().Bool("force", false, "raise it although nodes are outdated or unreachable; they must upgrade before they work again")
 	return setRegistryAction(command, time.Minute, func(ctx context.Context, store kv.Client, _ []string) error {
 		directory := command.Flag("dir").Value.String()
-		network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+		network, err := loadAuthorityNetwork(directory)
 		if err != nil {
 			return err
 		}

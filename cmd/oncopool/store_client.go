@@ -63,3 +63,8 @@ func newOperatorEndpoint(directory string) (*transport.Endpoint, error) {
 	credentials, err := pki.LoadCredentials(filepath.Join(directory, authority.OperatorDirName))
 	return &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, err
 }
+
+// loadAuthorityNetwork reads the network file in the authority's directory.
+func loadAuthorityNetwork(directory string) (*config.Network, error) {
+	return config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+}

@@ -126,7 +126,7 @@ func checkKnownRequester(ctx context.Context, command *cobra.Command, store kv.C
 		return err
 	}
 	// An invalid network file matters only if the requester is not found.
-	network, networkError := config.LoadNetwork(filepath.Join(command.Flag("dir").Value.String(), config.NetworkFileName))
+	network, networkError := loadAuthorityNetwork(command.Flag("dir").Value.String())
 	holdsToken, err := auth.CheckKnownRequester(requester, records, network.OIDCIssuers)
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w; nobody was blocked. Take the name from `token list`, "+

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/identity/authority"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -65,7 +63,7 @@ func newTokenResumeCommand() *cobra.Command {
 // reconcileRestoredStore gives the store the roster and the definition that --dir and the running sites know.
 func reconcileRestoredStore(ctx context.Context, command *cobra.Command, store kv.Client) error {
 	directory := command.Flag("dir").Value.String()
-	network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+	network, err := loadAuthorityNetwork(directory)
 	if err != nil {
 		return err
 	}

@@ -87,3 +87,34 @@ func TestIgnoredCommentKeepsItsCourse(t *testing.T) {
 		}
 	}
 }
+
+func TestAdjuvantReasonInOtherWordsCountsNoCourse(t *testing.T) {
+	countCourses := func(reason string) (courseCount, reviewItemCount int) {
+		dose := fhir.NewAdministration("2020-01-10", "cisplatin").With("reasonCode", []fhir.Object{{"text": reason}})
+		result, err := readResources(t, dose, response)
+		require.NoError(t, err)
+		return NewReport(result).CourseCount, len(result.ReviewEntries)
+	}
+	if courseCount, reviewItemCount := countCourses("Palliative chemotherapy"); courseCount != 1 || reviewItemCount != 0 {
+		t.Fatalf("the control has %d courses and %d review items, expected 1 and 0", courseCount, reviewItemCount)
+	}
+	for _, reason := range []string{
+		"Stage III colon cancer on adjuvant FOLFOX", "s/p mastectomy, adjuvant chemotherapy", "adjuvant, to prevent recurrence", "Adjuvant for recurrence prevention",
+		"Adjuvant chemotherapy recurrence score 31", "Surgery completed, adjuvant chemotherapy", "Non-metastatic breast cancer on adjuvant chemotherapy",
+		"No metastasis on staging CT. Adjuvant chemotherapy", "FOLFOX (adjuvant no recurrence)", "FOLFOX x12 completed (adjuvant)",
+		"Reduce risk of recurrence following resection - adjuvant chemotherapy", "High risk of recurrence on adjuvant osimertinib",
+	} {
+		if courseCount, _ := countCourses(reason); courseCount != 0 {
+			t.Errorf("%q: %d courses count, expected none", reason, courseCount)
+		}
+	}
+	// These courses follow an adjuvant one, so only the hospital can exclude them.
+	for _, reason := range []string{
+		"High risk recurrence on adjuvant osimertinib", "Relapse without metastasis on adjuvant therapy", "Carboplatin for recurrence on adjuvant therapy",
+		"Resected. Progression on adjuvant therapy", "Metastatic lung cancer, s/p adjuvant chemotherapy", "Recurrence following adjuvant therapy",
+	} {
+		if courseCount, reviewItemCount := countCourses(reason); courseCount == 0 && reviewItemCount == 0 {
+			t.Errorf("%q: the course is excluded without a review item", reason)
+		}
+	}
+}

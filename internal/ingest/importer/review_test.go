@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -20,20 +21,11 @@ func formatReviewKeys(result *Result) string {
 }
 
 func TestRegimenThatIsNotFullyParsedCountsOnlyWithAnEntry(t *testing.T) {
-	for _, regimen := range []string{
-		// unknown words
-		"FOLFOX; rescinded", "FOLFOX x12; oxaliplatin omitted due to neuropathy", "FOLFOX + Mvasi; Avastin not given", "FOLFOX w/o oxaliplatin", "FOLFOX, none",
-		"docetaxel without trastuzumab + pertuzumab", "docetaxel; trastuzumab + pertuzumab planned", "carboplatin + pemetrexed (chemo declined)", "FOLFOX, not given",
-		"capecitabine +/- bevacizumab", "capecitabine +- bevacizumab", "carboplatin + pembrolizumab 0 mg", "pembrolizumab (Keytruda) 0.0 mg",
-		"rescinded MET inhibitor crizotinib", "crizotinib (rescinded ALK inhibitor)",
-		// a repeated part
-		"FOLFOX (5-FU only)", "FOLFOX (-oxaliplatin)", "FOLFOX, only 5-FU", "FOLFOX -oxaliplatin x6", "FOLFOX - oxaliplatin + bevacizumab",
-		"CAPOX (capecitabine d1-14 monotherapy)", "FOLFOX (2 cycles only; 5-FU only)", "carboplatin + pemetrexed (carboplatin alone)",
-		"carboplatin + pemetrexed (pemetrexed alone)", "carboplatin + pemetrexed (Alimta only)",
-		// acronyms
-		"TC-H (Docetaxel)", "TC-H", "AT-CMF", "AT then CMF", "AT/CMF", "T-AC", "AC-TH (Docetaxel)", "AC-TH x4 (weekly docetaxel)", "ddAC-THP (Paclitaxel, Phesgo)", "ddAC-THP",
-		"platinum, i.e. carboplatin", "erlotinib 150 mg daily ac", "cisplatin, f/u",
-	} {
+	for line := range strings.Lines(string(require.Value(os.ReadFile("testdata/unparsed_regimens.txt")))) {
+		regimen := strings.TrimSpace(line)
+		if strings.HasPrefix(regimen, "#") {
+			continue
+		}
 		text := regimenHeader + fmt.Sprintf("a,IDC,IV,1,%q,PR,\n", regimen)
 		result, err := readCaseText(t, text, "")
 		require.NoError(t, getRefusal(result, err))

@@ -81,6 +81,11 @@ func TestSpecimenDecidesWhetherAResultReplacesAnEarlierOne(t *testing.T) {
 			"Breast biopsy, no invasion of stroma", "Breast cancer, DCIS present", "Lumpectomy, margins negative for carcinoma", "Breast biopsy, no DCIS", "Tumor bed, left breast: no invasive carcinoma",
 			"Mastectomy: margins negative for carcinoma", "Tumor bed, no residual DCIS", "Breast Ca, DCIS present", "Fibroadenoma", "Left breast, fibrocystic change",
 			"Chest wall: no invasive carcinoma", "DCIS, invasive carcinoma not identified", "DCIS; invasion: absent", "Breast Ca with DCIS", "Tumor bed", "Lung cancer, no invasion of pleura",
+			"Pleura negative for invasive carcinoma", "Re-excision margins negative for invasive carcinoma", "DCIS, no evidence of invasive carcinoma",
+			"Benign breast tissue, negative for carcinoma", "DCIS, no residual invasive carcinoma", "Sentinel lymph node, negative for carcinoma",
+			"DCIS, nodes negative for metastasis", "DCIS, no definite stromal invasion", "Breast cancer, no DCIS",
+			"Invasive carcinoma and fibroadenoma", "Ductal carcinoma, in situ and invasive", "DCIS, no microinvasion",
+			"Biopsy, negative for invasion",
 		},
 	} {
 		for _, description := range descriptions {

@@ -32,16 +32,6 @@ type Partner struct {
 	CourseCount int32
 }
 
-// GetPartnerCourseCount returns the number of therapy's counted courses whose regimen includes partner.
-func (p *Packet) GetPartnerCourseCount(therapy, partner int) int32 {
-	for _, pair := range p.Partners {
-		if int(pair.Therapy) == therapy && int(pair.Partner) == partner {
-			return pair.CourseCount
-		}
-	}
-	return 0
-}
-
 // getArrays returns the packet's arrays by therapy, in the order of the encoding.
 func (p *Packet) getArrays() [packetArrayCount][]int32 {
 	return [...][]int32{p.Responders, p.NonResponders, p.Excess, p.Overlap, p.CombinationCourses}

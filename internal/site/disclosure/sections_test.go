@@ -447,7 +447,8 @@ func TestAddedSectionsIsolateNoPartner(t *testing.T) {
 		version = rebuildUnder(t, version, testDefinition)
 		narrow, _ := version.Release(parseKey(t, "LUAD|TP53||"))
 		broad, _ := version.Release(parseKey(t, "LUAD|||"))
-		if narrow.GetPartnerCourseCount(findTherapy("platinum"), findTherapy("taxane")) != 4 || broad.PatientCount != 4 || broad.Partners != nil {
+		pair := evidence.Partner{Therapy: uint8(findTherapy("platinum")), Partner: uint8(findTherapy("taxane")), CourseCount: 4}
+		if !slices.Contains(narrow.Partners, pair) || broad.PatientCount != 4 || broad.Partners != nil {
 			t.Errorf("the packets are %+v and %+v, expected partners only in the first", narrow, broad)
 		}
 	}
