@@ -96,6 +96,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
 | [The field layout at network version 4](field-layout.md) | current |
 | [One failure detector](failure-detector.md) | current |
+| [A running site that the store keeps from attaching](slow-attach.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |

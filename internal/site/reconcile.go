@@ -101,7 +101,10 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		s.stopAnswering(ctx)
 	}
 	// After any other error the registered version keeps serving, unless it breaks the settings.
-	if s.isOutdated(s.current.Load()) {
+	switch mustNotAnswer := s.isSuspended.Load() || s.isOutdated(s.current.Load()); {
+	case mustNotAnswer && isUnanswered(err):
+		s.suspendAnswering()
+	case mustNotAnswer:
 		s.stopAnswering(ctx)
 	}
 	if err != nil && ctx.Err() == nil && (view.err == nil || view.err.Error() != err.Error()) {
@@ -115,11 +118,21 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	return err
 }
 
+// suspendAnswering defers every request until the next serveVersion or stopAnswering. The site keeps its
+// streams, so it counts as shed. Without them it would count as offline, through the network's fault.
+func (s *site) suspendAnswering() {
+	s.servingMutex.Lock()
+	defer s.servingMutex.Unlock()
+	s.isSuspended.Store(true)
+	s.current.Store(nil)
+}
+
 // stopAnswering returns the budget block before it closes the streams, because the loss of all streams forfeits a block.
 // The caller holds reconcileMutex.
 func (s *site) stopAnswering(ctx context.Context) {
 	s.servingMutex.Lock()
-	wasAnswering := s.current.Swap(nil) != nil
+	wasSuspended := s.isSuspended.Swap(false)
+	wasAnswering := s.current.Swap(nil) != nil || wasSuspended
 	s.servingMutex.Unlock()
 	if wasAnswering {
 		limits := s.settings.ComputeLimits(s.cfg)
@@ -250,6 +263,7 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 		next := newReplyCache(version, isPaused)
 		next.denied = denied
 		s.current.Store(next)
+		s.isSuspended.Store(false)
 	}
 	s.servingMutex.Unlock()
 	if isChanged {

@@ -27,7 +27,9 @@ type responder struct {
 	// catalogKey is nil until the site has the key.
 	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
-	current     atomic.Pointer[replyCache]
+	current atomic.Pointer[replyCache]
+	// isSuspended is set while current is nil only because the store has not registered the next version.
+	isSuspended atomic.Bool
 	packets     packetBatch
 	commitPacer commitPacer
 }
@@ -43,6 +45,9 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 	// A site that is stopping says nothing, so that a query that needs it waits for its restart.
 	if cache == nil {
 		r.metrics.countResults(results)
+		if r.isSuspended.Load() {
+			sendDeferrals(writer, requests)
+		}
 		return
 	}
 	definitionID := requests[0].Definition
@@ -52,9 +57,7 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 	}
 	if cache.findDefinition(definitionID) == nil && r.shouldDefer != nil && r.shouldDefer(definitionID, now) {
 		r.metrics.countResults(results)
-		for index := range requests {
-			sendDeferral(writer, requests[index].ID)
-		}
+		sendDeferrals(writer, requests)
 		return
 	}
 	cache = cache.selectDefinition(definitionID)
@@ -75,6 +78,12 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		if result.outcome == outcomeReleased {
 			r.chargeAndSend(writer, &requests[index], now, cache, result.entry)
 		}
+	}
+}
+
+func sendDeferrals(writer ReplyWriter, requests []wire.Request) {
+	for index := range requests {
+		sendDeferral(writer, requests[index].ID)
 	}
 }
 

@@ -25,6 +25,13 @@ const (
 
 var errNoCoordinator = errors.New("no coordinator is reachable")
 
+// unansweredError is the error of a store call that failed through the network's fault, and was not refused.
+type unansweredError struct{ error }
+
+func (e unansweredError) Unwrap() error { return e.error }
+
+func isUnanswered(err error) bool { return errors.As(err, new(unansweredError)) }
+
 type stream struct {
 	conn       *transport.Conn
 	peer       transport.Peer
@@ -220,7 +227,7 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 	var chosen *stream
 	for chosen == nil {
 		if !s.waitUntil(pingContext.Done(), func() bool { return slices.ContainsFunc(s.open, (*stream).isOpen) }) || pingContext.Err() != nil {
-			return *new(Result), errNoCoordinator
+			return *new(Result), unansweredError{errNoCoordinator}
 		}
 		chosen = findResponsiveStream(pingContext, s.listOpen())
 	}
@@ -235,6 +242,10 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 				s.open = append(slices.Delete(s.open, index, index+1), chosen)
 			}
 		})
+		// A coordinator refuses a request at once, and reports the timeout of its own call to the store later.
+		if _, isRemote := errors.AsType[*transport.RemoteError](err); !isRemote || time.Since(start) >= storeCallTimeout {
+			err = unansweredError{err}
+		}
 		return result, fmt.Errorf("store call through %s: %w", chosen.conn.Peer().Name, err)
 	}
 	s.contactTime.Store(&start)

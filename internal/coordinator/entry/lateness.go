@@ -32,7 +32,7 @@ func (q *Query) getProofTime(site *siteTracker) time.Duration {
 func (m *Machine) updateFailure(q *Query, siteIndex int, state siteState, now time.Duration) siteFailure {
 	site, failure := q.routes.streams[siteIndex], q.sites[siteIndex].failure
 	switch {
-	case state == siteOnline && failure != failureFinal:
+	case failure != failureFinal && (state == siteOnline || m.isAttachDelayed(site, now)):
 		return failureNone
 	case state < siteFailed, m.getObservationTime(site, now) < q.getProofTime(site):
 		return failure

@@ -27,8 +27,8 @@ type siteState uint8
 const (
 	// siteOnline: a responding relay has a working stream. Only that relay's status for a query can time the site out.
 	siteOnline siteState = iota
-	// siteUnknown: the network may hide a healthy site, which is behind an unreachable relay or has had no time to
-	// attach. It counts as shed.
+	// siteUnknown: the network may hide a healthy site, which is behind an unreachable relay, has had no time to
+	// attach, or waits for the store to do so. It counts as shed.
 	siteUnknown
 	// siteFailed: each relay that could serve the site is down, lacks its stream or reports it unresponsive.
 	// Queries await it, and count it as late once they have observed that for gather.MinSiteTimeout.
@@ -139,6 +139,10 @@ func (s *siteTracker) hasWorkingStream(now time.Duration) bool {
 func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 	if site.hasWorkingStream(now) {
 		return siteOnline
+	}
+	if d.isAttachDelayed(site, now) {
+		site.workedAt, site.offlineUntil, site.isFailureObserved = now, 0, false
+		return siteUnknown
 	}
 	for _, relay := range site.workingRelays {
 		if d.getRelayState(relay, now) != peerDown {

@@ -84,6 +84,13 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 // serveSiteCall saves one catalog part at a time. More would queue on the connections to
 // the store until every call times out; see journal/catalog-loading.md.
 func (r *Relay) serveSiteCall(ctx context.Context, calls *SiteCalls, kind transport.Kind, payload []byte) (any, error) {
+	recordCall := func(record func(siteName string, now time.Duration)) {
+		now := r.lock()
+		defer r.unlock()
+		record(calls.Site.Name, now)
+	}
+	recordCall(r.machine.StartSiteCall)
+	defer recordCall(r.machine.EndSiteCall)
 	if kind == wire.KindUploadCatalog {
 		select {
 		case r.uploadSlot <- struct{}{}:

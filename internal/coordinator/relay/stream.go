@@ -21,6 +21,7 @@ type site struct {
 	name string
 	// stream is nil while the site has none.
 	stream *Stream
+	storeWait
 }
 
 // Stream is an attached connection from a site.
@@ -73,6 +74,7 @@ func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender
 // Detach forgets a closed stream.
 func (m *Machine) Detach(closed *Stream, now time.Duration) {
 	if closed.site.stream == closed {
+		closed.site.updateStoreWait(now)
 		closed.site.stream = nil
 		m.handleStreamChange(now)
 	}
@@ -112,6 +114,11 @@ func (m *Machine) Poll(now time.Duration) {
 func (m *Machine) updatePresence(now time.Duration) {
 	presence := wire.Presence{Definition: m.Definitions.GetRequiredID(), IsRecovering: now < m.recoveryEndsAt}
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
+		m.sites[name].updateStoreWait(now)
+		// A recovery has its own rule, by which a returning region is as available as a dead one.
+		if now < m.sites[name].delayEndsAt && !presence.IsRecovering {
+			presence.DelayedSites = append(presence.DelayedSites, name)
+		}
 		if stream := m.sites[name].stream; stream != nil {
 			presence.Sites, presence.Incarnations = append(presence.Sites, name), append(presence.Incarnations, stream.incarnation)
 			if stream.health != (wire.SiteHealth{}) {

@@ -31,7 +31,7 @@ func (s *slowLinkStore) CompareAndSwap(ctx context.Context, key string, expected
 func TestConcurrentUploadsDoNotTimeOutOnASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const partCount = 13
-		r, store := &Relay{uploadSlot: make(chan struct{}, 1)}, &slowLinkStore{Client: kvmemory.New()}
+		r, store := &Relay{uploadSlot: make(chan struct{}, 1), machine: NewMachine(Settings{Definitions: definitionSet})}, &slowLinkStore{Client: kvmemory.New()}
 		var uploads sync.WaitGroup
 		for index := range uint8(partCount) {
 			uploads.Go(func() {

@@ -76,6 +76,8 @@ type Presence struct {
 	IsRecovering bool `cbor:",omitempty"`
 	// LostSites have attached during that recovery, and have lost their stream since.
 	LostSites []string `cbor:",omitempty"`
+	// DelayedSites have no stream, because the store calls that precede it are slow or time out.
+	DelayedSites []string `cbor:",omitempty"`
 	// Definition is that of the relay's files, or zero if it follows the definition in the store.
 	Definition DefinitionID
 	// Sites have a stream. LateSites are those among them that have been late for a while.

@@ -28,6 +28,8 @@ const (
 // cluster is the hosts of one simulation, and what its clients have seen.
 type cluster struct {
 	*simulator
+	// siteCallDelay prolongs each store call of a site, as an overload does.
+	siteCallDelay time.Duration
 	// forcedDemand, unless it is zero, replaces the entries' estimates.
 	forcedDemand withholding.Demand
 	hosts        []*host

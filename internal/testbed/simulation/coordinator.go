@@ -159,11 +159,22 @@ func (c *coordinatorProcess) acceptEntry(opened mesh.Conn) transport.Handler {
 	}
 }
 
+// siteCallServer is the service of a connection from a site.
+type siteCallServer func(t *task, kind transport.Kind, payload []byte) (any, error)
+
 func (c *coordinatorProcess) acceptSite(stream *siteStream) {
-	stream.service = &relay.SiteCalls{
+	calls := &relay.SiteCalls{
 		Store: c.store, DefinitionDigest: definitionDigest, Site: stream.peer.Identity,
 		AddStream: func(incarnation uint64) error { return c.addStream(stream, incarnation) },
 	}
+	stream.service = siteCallServer(func(t *task, kind transport.Kind, payload []byte) (any, error) {
+		c.relay.StartSiteCall(stream.peer.Name, c.getTime())
+		defer func() { c.relay.EndSiteCall(stream.peer.Name, c.getTime()) }()
+		if c.cluster.siteCallDelay > 0 {
+			t.sleep(c.cluster.siteCallDelay)
+		}
+		return calls.Serve(context.Background(), kind, payload)
+	})
 	stream.handler = transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
 			return c.relay.ReceiveFromSite(stream.state, kind, payload, c.getTime())

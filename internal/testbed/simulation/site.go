@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -229,7 +228,7 @@ func callRelay[Result any](stream *conn, deadline time.Duration, kind transport.
 	received, err := awaitCall(stream.currentTask, stream, deadline, func(server *conn, respond func(response)) {
 		server.startTask(func(t *task) {
 			t.deadline = t.now + siteCallTimeout
-			value, err := server.service.(*relay.SiteCalls).Serve(context.Background(), kind, payload)
+			value, err := server.service.(siteCallServer)(t, kind, payload)
 			respond(response{wire.Marshal(value), err})
 		})
 	})

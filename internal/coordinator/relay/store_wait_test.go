@@ -1,0 +1,36 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyASlowStoreDelaysASite(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		callCount         int
+		duration, gap     time.Duration
+		hasStream         bool
+		isExpectedDelayed bool
+	}{
+		"ordinary start":               {callCount: 12, duration: 100 * millisecond, gap: 20 * millisecond},
+		"endless retries of a refusal": {callCount: 100, duration: 500 * millisecond, gap: time.Second},
+		"attached site":                {callCount: 3, duration: 5 * time.Second, hasStream: true},
+		"slow calls":                   {callCount: 3, duration: 700 * millisecond, gap: 20 * millisecond, isExpectedDelayed: true},
+		"timeout and longest backoff":  {callCount: 1, duration: 2 * time.Second, gap: 2 * time.Second, isExpectedDelayed: true},
+		"no call after a timeout":      {callCount: 1, duration: 2 * time.Second, gap: attachDelay},
+	} {
+		m, now := &Machine{sites: map[string]*site{}}, time.Minute
+		if test.hasStream {
+			m.getSite("a").stream = &Stream{}
+		}
+		for range test.callCount {
+			m.StartSiteCall("a", now)
+			m.EndSiteCall("a", now+test.duration)
+			now += test.duration + test.gap
+		}
+		if isDelayed := now < m.getSite("a").delayEndsAt; isDelayed != test.isExpectedDelayed {
+			t.Errorf("%s: isDelayed is %t, expected %t", name, isDelayed, test.isExpectedDelayed)
+		}
+	}
+}
