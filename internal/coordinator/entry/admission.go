@@ -65,6 +65,9 @@ func (a *admission) isOverloaded(now time.Duration) bool {
 	return len(a.queue) > 0 || now < a.overloadEndsAt
 }
 
+// getLastRefusalTime returns when a query last got no credit, or a negative time if none did.
+func (a *admission) getLastRefusalTime() time.Duration { return a.overloadEndsAt - gather.MaxDeadline }
+
 func (a *admission) hasSpareCapacity(now time.Duration) bool {
 	return a.queryCount < backgroundQueryLimit && !a.isOverloaded(now) && a.window.HasCredit(now)
 }

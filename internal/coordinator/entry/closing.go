@@ -34,10 +34,10 @@ type survey struct {
 	unresolvedCount, failedCount int
 	// hasBacklog is set if a site lacks a status although its relay responds.
 	hasBacklog bool
-	// canChange is set if a site can still reply, and expectsStatus if a relay may still report a timeout.
-	canChange, expectsStatus bool
-	// expectsWitness is set if a probe or a report of the witnesses may still show that a site has failed.
-	expectsWitness bool
+	// canChange is set if a site can still reply.
+	canChange bool
+	// expectsVerdict is set if a relay or the witnesses may still show that a shed site has failed.
+	expectsVerdict bool
 	// shedSite is the name of a site that counts as shed, or empty.
 	shedSite string
 }
@@ -45,11 +45,8 @@ type survey struct {
 // getStatusGrace returns how long after its deadline a query with timeout awaits a verdict on its shed sites.
 // The save keeps at least half of its quarter of the timeout.
 func (s *survey) getStatusGrace(timeout time.Duration) time.Duration {
-	switch {
-	case s.expectsWitness:
+	if s.expectsVerdict {
 		return timeout / 8
-	case s.expectsStatus:
-		return timeout / 16
 	}
 	return 0
 }
@@ -116,8 +113,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		reason := evidence.ReasonLate
 		if isEverySiteShed || isExpired && m.mayIsolationHide(site, now) || !m.isSiteLate(q, index, state, paths, now) {
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
-			sites.expectsStatus = sites.expectsStatus || paths.isOpen
-			sites.expectsWitness = sites.expectsWitness || state != siteOnline
+			sites.expectsVerdict = sites.expectsVerdict || paths.isOpen || state != siteOnline
 		}
 		q.setMissing(index, reason)
 		sites.unresolvedCount++
@@ -142,10 +138,10 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 	return sites
 }
 
-// areTimeoutsValid reports whether q gave its sites enough time, and the entry was neither isolated nor overloaded
+// areTimeoutsValid reports whether q gave its sites enough time, and the entry was not isolated and refused no query
 // meanwhile. The same fault or load may otherwise have silenced them.
 func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt time.Duration) bool {
-	lastFaultAt := max(m.isolatedAt, storeReturnedAt, m.overloadEndsAt)
+	lastFaultAt := max(m.isolatedAt, storeReturnedAt, m.getLastRefusalTime())
 	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt
 }
 

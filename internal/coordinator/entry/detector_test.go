@@ -204,3 +204,16 @@ func TestOfflineSitesWithWorkingStreamsBecomeOnline(t *testing.T) {
 		t.Errorf("a site with a working stream is offline for a further %v", f.trackedSites[0].offlineUntil-f.now)
 	}
 }
+
+// The refusals during an outage of the store must not fail the queries that begin after it and need a failed site.
+func TestOnlyARefusalDuringAQueryInvalidatesItsTimeouts(t *testing.T) {
+	for refusalDelay, expected := range map[time.Duration]bool{-100 * time.Millisecond: true, 100 * time.Millisecond: false} {
+		f := newDetectorFixture(t)
+		q := f.startQuery()
+		f.queryCount++
+		f.Finish(&Query{}, f.now+refusalDelay) // It was never admitted.
+		if actual := f.areTimeoutsValid(q, 0); actual != expected {
+			t.Errorf("with a refusal after %v, areTimeoutsValid is %t", refusalDelay, actual)
+		}
+	}
+}

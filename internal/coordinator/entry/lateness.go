@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -54,7 +55,7 @@ func (d *detector) getObservationTime(site *siteTracker, now time.Duration) time
 func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	switch {
-	case q.sites[siteIndex].failure != failureNone && !paths.isShed:
+	case (q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex)) && !paths.isShed:
 		return true
 	case state >= siteFailed && len(site.relays) == 0:
 		return now < q.getDeadline() || m.getObservationTime(site, now) >= q.submittedAt+gather.MinSiteTimeout
@@ -62,6 +63,20 @@ func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pat
 		return m.isTimeoutConclusive(q, siteIndex, state, now)
 	}
 	return paths.isPending && state != siteUnknown && now < q.getDeadline()
+}
+
+// hasObservedTimeout reports whether a relay of the site's region has asked it for q, and found it unresponsive after
+// gather.MinSiteTimeout of q. That relay's final status would be a timeout, but it may fail before the deadline.
+func (q *Query) hasObservedTimeout(siteIndex int) bool {
+	site := q.routes.streams[siteIndex]
+	for sent, status := range q.listRequests(siteIndex) {
+		isPending, relay := status == wire.ItemLate || status == wire.ItemSuspected, sent.relay
+		hasObserved := relay.Region == site.region && relay.respondedAt >= q.startedAt+gather.MinSiteTimeout
+		if isPending && hasObserved && slices.Contains(relay.presence.UnresponsiveSites, site.name) {
+			return true
+		}
+	}
+	return false
 }
 
 // isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or they are known to
@@ -103,11 +118,14 @@ func (m *Machine) watchRelays(q *Query, now time.Duration) {
 	}
 }
 
-// getObserverProbeTime returns when to probe a relay of the region of site, so that a response arrives at the proof time.
+// getObserverProbeTime returns when to probe a relay of the region of site, so that a response arrives at the time that
+// hasObservedTimeout requires, and at the proof time.
 func (q *Query) getObserverProbeTime(relay *RelayConn, site *siteTracker) time.Duration {
 	probeAt := max(relay.respondedAt, q.startedAt) + responseTimeout
-	if proofAt := q.getProofTime(site); relay.respondedAt < proofAt {
-		return min(probeAt, max(proofAt-relay.minRoundTrip, relay.respondedAt+gather.RetransmissionGrace))
+	for _, proofAt := range [...]time.Duration{q.startedAt + gather.MinSiteTimeout, q.getProofTime(site)} {
+		if relay.respondedAt < proofAt {
+			return min(probeAt, max(proofAt-relay.minRoundTrip, relay.respondedAt+gather.RetransmissionGrace))
+		}
 	}
 	return probeAt
 }
