@@ -81,6 +81,21 @@ That saved an escalation in 11 of 16 runs. Five had a cut before 0.7 s, because 
 
 Twelve faults in steps on real processes, at 200 queries/s, then failed no call.
 
+### The remaining failures
+
+The fault schedule still failed a call in about one of four runs on a busy machine, with "timeout_ms left only 466 ms". That message is from the last attempt, and hid why the earlier ones had failed.
+Forty faults in steps alone failed no call. A build that printed every attempt, with the entry's state of each missing site, showed two causes once bursts of 100 duplicates were made more frequent.
+
+| cause | change | before | after |
+|---|---|---|---|
+| The preceding fault pauses the store, which makes entries refuse queries. Each timeout was invalid for 2 s after a refusal, so the first queries after the next fault failed. | Only a refusal during the query counts. Its deadline is then at least 2 s after the last refusal, by when every earlier request has expired. | 1 of 21 faults failed a call | 0 of 21, and no attempt with a full timeout failed |
+| A relay observed a paused site for over 1 s, and failed before it could report the timeout. The proof time had moved, because the site was assumed to work on an idle stream, or for a relay that went down. | That relay's last presence and response count as its timeout. A verdict is awaited for an eighth of the timeout in all cases, and no longer for a sixteenth in some. | 5 of 36 faults; 2 of 3 simulated cases | 0 of 48; 0 of 3 |
+
+The real runs are few, and the second row's had bursts after every 100 queries before and every 170 after, so the deterministic tests are the better evidence. 2,500 ordinary and 2,500 region schedules saved no wrong escalation.
+
+Two guesses were wrong. The removal of the half-second rule was not the cause. Nor was an idle entry that recovers from the store's outage and has seen no reply of the site yet:
+that can fail an attempt, but none of the recorded ones had that state, so the relays were not asked for their sites' last replies.
+
 ## Four findings of the fault checks
 
 Each was first reproduced in the simulation, with 24 sites at 30 queries/s.
