@@ -75,6 +75,8 @@ type Result struct {
 	OtherLevelID   string                 `json:"other_level_id,omitempty" doc:"The saved query of the same patients by drug class, or by regimen if this one is by class."`
 	// profile is part.profile.
 	profile client.Profile
+	// regimens is nil, or the result by regimen of one by class that has no figures.
+	regimens *Result
 }
 
 // Step is a saved broader query.
@@ -128,11 +130,13 @@ type builder struct {
 	fetch Fetch
 	// stepResults holds the result of each of Steps.
 	stepResults []*Result
+	// endpointFetches is keyed by the id of the query that they repeat.
+	endpointFetches map[string]*endpointFetch
 }
 
 // Build fetches the parts of a consultation. It fails only if the exact query does; another failure becomes a note.
 func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, error) {
-	b := &builder{Request: request, Consultation: Consultation{Steps: []Step{}, Notes: []string{}}, fetch: fetch}
+	b := &builder{Request: request, Consultation: Consultation{Steps: []Step{}, Notes: []string{}}, fetch: fetch, endpointFetches: map[string]*endpointFetch{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var exact part
@@ -152,16 +156,15 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 		}
 		asked = exact.profile
 	}
-	waitForEndpoints, chooseLevel := b.startEndpoints(ctx, request.QueryID, asked), b.startClassLevel(ctx, request.QueryID, asked)
+	b.startEndpoints(ctx, request.QueryID, asked)
+	chooseLevel := b.startClassLevel(ctx, request.QueryID, asked)
 	<-exactEnded
 	if err != nil {
 		return nil, err
 	}
 	b.Profile, b.Exact = exact.answer.Profile, chooseLevel(exact)
 	b.Exact.CancerTypeName = request.Interpretation.CancerTypeName
-	if b.Exact.Answer != exact.answer {
-		waitForEndpoints = b.startEndpoints(ctx, b.Exact.Answer.QueryID, b.Exact.profile)
-	}
+	b.startEndpoints(ctx, b.Exact.Answer.QueryID, b.Exact.profile)
 	b.broadenProfile(ctx)
 	if b.Broader != nil {
 		b.fetchEndpoints(ctx, b.Broader)
@@ -169,9 +172,12 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	if b.Broader != nil && isUnconfirmedBy(b.Exact.Answer, b.Broader.Answer) {
 		b.Notes = append(b.Notes, "The exact profile's suggestion rests on few patients, and the broader answer does not confirm it. Rely on the broader answer.")
 	}
-	waitForEndpoints(b.Exact)
+	b.fetchEndpoints(ctx, b.Exact)
 	if b.Broader == nil && !b.Exact.hasFigures() {
 		b.searchOtherEndpoints(ctx)
+	}
+	for _, result := range b.stepResults {
+		b.Steps = append(b.Steps, Step{result.Answer.QueryID, result.Relaxed, result.View.Headline})
 	}
 	b.CanRetry = b.CanRetry || b.GetClosest().View.CanRetry
 	b.Summary = b.buildSummary(exact.answer.QueryID)
@@ -232,7 +238,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		answer = result.Answer
 		isUnrepresentative := isDominatedByOtherTarget(result, b.Interpretation.Relaxations[index+1:])
 		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer) && !isUnrepresentative
-		b.Steps, b.stepResults = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline}), append(b.stepResults, result)
+		b.stepResults = append(b.stepResults, result)
 		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
 		if isRankable || hasFirstFigures {
 			b.Broader, canClosestRank = result, isRankable
@@ -249,8 +255,8 @@ func (b *builder) broadenProfile(ctx context.Context) {
 			return
 		}
 	}
-	if len(b.Steps) > 0 {
-		b.Notes = append(b.Notes, "Even with "+b.Steps[len(b.Steps)-1].Relaxed+", no therapy that could be suggested for this patient has enough patients.")
+	if count := len(b.stepResults); count > 0 {
+		b.Notes = append(b.Notes, "Even with "+b.stepResults[count-1].Relaxed+", no therapy that could be suggested for this patient has enough patients.")
 	}
 	hasOneFinding := func(step definition.Relaxation) bool { return len(step.Profile.Biomarkers) < 2 }
 	if len(b.Interpretation.Profile.Biomarkers) > 1 && !slices.ContainsFunc(b.Interpretation.Relaxations, hasOneFinding) {
@@ -270,7 +276,11 @@ func (b *builder) fetchStep(ctx context.Context, step definition.Relaxation) (*R
 	}
 	result := chooseLevel(asked)
 	result.Relaxed, result.CancerTypeName = strings.Join(step.Changes, ", "), step.CancerTypeName
-	result.View.ReplaceText(newAdviceReplacer(b.Profile))
+	replacer := newAdviceReplacer(b.Profile)
+	result.View.ReplaceText(replacer)
+	if result.regimens != nil {
+		result.regimens.View.ReplaceText(replacer)
+	}
 	return result, nil
 }
 

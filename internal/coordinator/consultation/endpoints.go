@@ -3,6 +3,7 @@ package consultation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,12 +12,15 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
+// endpointAnswers has nil for the queried endpoint, and for one that was not asked or has failed.
+type endpointAnswers [profile.EndpointCount]*client.Answer
+
 func lacksEndpoint(answer *client.Answer) bool {
 	return answer != nil && hasWarning(answer, client.WarningEndpointNotRecorded)
 }
 
-// offerOtherEndpoints omits each endpoint that its own answer shows to be unrecorded. An endpoint that was not asked has a nil answer.
-func (b *builder) offerOtherEndpoints(answers [profile.EndpointCount]*client.Answer) {
+// offerOtherEndpoints omits each endpoint that its own answer shows to be unrecorded.
+func (b *builder) offerOtherEndpoints(answers endpointAnswers) {
 	queriedIndex := b.Exact.Answer.Profile.Endpoint.Index()
 	var names []string
 	for index, endpoint := range profile.Endpoints {
@@ -31,40 +35,59 @@ func (b *builder) offerOtherEndpoints(answers [profile.EndpointCount]*client.Ans
 	b.Notes = append(b.Notes, note)
 }
 
-// startEndpoints fetches the other endpoints of the query with queryID. The returned function waits for them and sets result.Endpoints.
-func (b *builder) startEndpoints(ctx context.Context, queryID string, queried client.Profile) (wait func(result *Result)) {
-	var tasks sync.WaitGroup
-	var answers [profile.EndpointCount]*client.Answer
-	var failures [profile.EndpointCount]error
+// endpointFetch holds the queries that repeat a profile under the other endpoints. tasks sets the other fields.
+type endpointFetch struct {
+	tasks    sync.WaitGroup
+	answers  endpointAnswers
+	failures [profile.EndpointCount]error
+}
+
+// startEndpoints fetches the other endpoints of the query with queryID, unless an earlier call does.
+func (b *builder) startEndpoints(ctx context.Context, queryID string, queried client.Profile) *endpointFetch {
+	if started := b.endpointFetches[queryID]; started != nil {
+		return started
+	}
+	started := &endpointFetch{}
+	b.endpointFetches[queryID] = started
 	for index, endpoint := range profile.Endpoints {
 		if tumor := queried; b.HasAllEndpoints && index != tumor.Endpoint.Index() {
 			tumor.Endpoint = endpoint
-			tasks.Go(func() {
-				answers[index], failures[index] = b.fetch(ctx, queryID+idSeparator+string(endpoint), tumor)
+			started.tasks.Go(func() {
+				started.answers[index], started.failures[index] = b.fetch(ctx, queryID+idSeparator+string(endpoint), tumor)
 			})
 		}
 	}
-	return func(result *Result) {
-		tasks.Wait()
-		if result == b.Exact && b.needsMorePatients() && lacksEndpoint(result.Answer) {
-			b.offerOtherEndpoints(answers)
-		}
-		compared := []*client.Answer{result.Answer}
-		for index, answer := range answers {
-			if failures[index] != nil {
-				b.recordFailure("Another outcome", failures[index])
-			} else if answer != nil {
-				compared = append(compared, answer)
-			}
-		}
-		if len(compared) > 1 {
-			result.Endpoints = answertext.CompareEndpoints(compared)
-		}
-	}
+	return started
 }
 
+func (b *builder) waitForEndpoints(started *endpointFetch) endpointAnswers {
+	started.tasks.Wait()
+	for _, err := range started.failures {
+		if err != nil {
+			b.recordFailure("Another outcome", err)
+		}
+	}
+	return started.answers
+}
+
+// fetchEndpoints sets result.Endpoints. If the queried endpoint has no figures, the other ones choose the level of result.
 func (b *builder) fetchEndpoints(ctx context.Context, result *Result) {
-	b.startEndpoints(ctx, result.Answer.QueryID, result.profile)(result)
+	shown := b.startEndpoints(ctx, result.Answer.QueryID, result.profile)
+	if regimens := result.regimens; regimens != nil {
+		byRegimen := b.startEndpoints(ctx, regimens.Answer.QueryID, regimens.profile)
+		if prefersRegimensForAnyEndpoint(b.waitForEndpoints(byRegimen), b.waitForEndpoints(shown)) {
+			result.showRegimens()
+			shown = byRegimen
+		}
+	}
+	answers := b.waitForEndpoints(shown)
+	if result == b.Exact && b.needsMorePatients() && lacksEndpoint(result.Answer) {
+		b.offerOtherEndpoints(answers)
+	}
+	others := slices.DeleteFunc(answers[:], func(answer *client.Answer) bool { return answer == nil })
+	if len(others) > 0 {
+		result.Endpoints = answertext.CompareEndpoints(append([]*client.Answer{result.Answer}, others...))
+	}
 }
 
 // hasFigures reports whether r has figures under any endpoint that was asked.

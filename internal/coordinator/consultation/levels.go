@@ -58,15 +58,24 @@ func (b *builder) startClassLevel(ctx context.Context, queryID string, tumor cli
 		}
 		result := newResult(shown)
 		result.OtherLevelID = other.answer.QueryID
+		if !result.View.HasFigures() { // only an answer by class is shown without figures
+			result.regimens = newResult(regimens)
+		}
 		return result
 	}
+}
+
+// showRegimens requires r.regimens.
+func (r *Result) showRegimens() {
+	r.OtherLevelID = r.Answer.QueryID
+	r.Answer, r.View, r.profile, r.regimens = r.regimens.Answer, r.regimens.View, r.regimens.profile, nil
 }
 
 func newResult(shown part) *Result {
 	return &Result{Answer: shown.answer, View: answertext.NewView(shown.answer), profile: shown.profile}
 }
 
-// FetchShownAnswer returns the answer that a consultation shows for the profile of exact: exact itself, or the one at class level.
+// FetchShownAnswer returns the answer that the queried endpoint chooses for the profile of exact: exact itself, or the one at class level.
 func FetchShownAnswer(ctx context.Context, exact *client.Answer, fetch Fetch) (*client.Answer, error) {
 	tumor := exact.Profile
 	if !tumor.IsRegimenLevel() {
@@ -96,6 +105,15 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 	isAmple := largestSuitableCount >= minRegimenPatientCount && listedCount > otherCount
 	canClassesRank := hasEnoughPatients(classes) && answertext.HasRankableTherapy(classes)
 	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
+}
+
+func prefersRegimensForAnyEndpoint(regimens, classes endpointAnswers) bool {
+	for index := range regimens {
+		if regimens[index] != nil && classes[index] != nil && prefersRegimens(regimens[index], classes[index]) {
+			return true
+		}
+	}
+	return false
 }
 
 // lacksDimension reports whether step keeps a criterion that most sites do not record, and for which answer has no packet,

@@ -3,6 +3,7 @@ package consultation
 import (
 	"context"
 	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,11 +116,32 @@ func TestSmallRegimenRowsAreAskedWithoutTheTestResult(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOtherEndpointsAreShownOnlyByClass(t *testing.T) {
-	const few = "too_few_sites"
-	tumor := client.Profile{CancerType: "GB", TherapyLevel: client.LevelRegimen}
-	result := buildForProfile(t, tumor, map[string]string{
-		"q": few, "q:no_next_treatment_6m": few, "q:alive_12m": "ample", "q:c": few, "q:c:no_next_treatment_6m": few, "q:c:alive_12m": few,
-	}, true)
-	require.KnownIssue(t, result.GetClosest().hasFigures(), true, false)
+func TestOtherEndpointsChooseTheLevelIfTheQueriedOneHasNoFigures(t *testing.T) {
+	const few = client.WarningEndpointPartlyRecorded
+	tumor := client.Profile{CancerType: "GB", Line: 1, TherapyLevel: client.LevelRegimen}
+	for _, test := range []struct {
+		// figures holds the outcomes of the queries that have figures.
+		figures map[string]string
+		// expected has the closest answer, its other level, its last endpoint's query and the ids of the consultation.
+		expected string
+	}{
+		{map[string]string{"q:alive_12m": "ample"}, "q q:c q:alive_12m [q q:any_line:c]"},
+		{map[string]string{"q:alive_12m": "ample", "q:c:alive_12m": "taxane"}, "q q:c q:alive_12m [q q:any_line:c]"},
+		{map[string]string{"q:alive_12m": "taxane", "q:c:alive_12m": "ample"}, "q:c q q:c:alive_12m [q:c q:any_line:c]"},
+		{map[string]string{"q:c": "taxane", "q:alive_12m": "ample"}, "q:c q q:c:alive_12m [q:c]"},
+		{map[string]string{"q:any_line:alive_12m": "ample"}, "q:any_line q:any_line:c q:any_line:alive_12m [q:c q:any_line]"},
+		{map[string]string{}, "q:c q q:c:alive_12m [q:c q:any_line:c]"},
+	} {
+		outcomes := map[string]string{}
+		for _, queryID := range []string{"q", "q:c", "q:any_line", "q:any_line:c"} {
+			outcomes[queryID], outcomes[queryID+":no_next_treatment_6m"], outcomes[queryID+":alive_12m"] = few, "too_few_sites", "too_few_sites"
+		}
+		maps.Copy(outcomes, test.figures)
+		result := buildForProfile(t, tumor, outcomes, true)
+		closest := result.GetClosest()
+		actual := fmt.Sprint(closest.Answer.QueryID, " ", closest.OtherLevelID, " ", closest.Endpoints.Columns[2].QueryID, " ", result.ListQueryIDs())
+		if actual != test.expected || closest.hasFigures() != (len(test.figures) > 0) || result.IsIncomplete {
+			t.Errorf("the figures %v give %q, expected %q; notes %q", test.figures, actual, test.expected, result.Notes)
+		}
+	}
 }
