@@ -29,7 +29,7 @@ func (s *Source) canParse(role Role, text string) bool {
 	var err error
 	switch role {
 	case CancerType:
-		_, err = notation.ParseDiagnosis(s.parser.Definition.Vocabulary, text)
+		_, err = notation.ParseQueryDiagnosis(s.parser.Definition.Vocabulary, text)
 	case Stage:
 		_, err = notation.NormalizeStage(text)
 	case Line:
@@ -95,7 +95,7 @@ func (s *Source) resemblesValue(text string) bool {
 	if s.namesGene(text) || s.isValueOf(PriorTherapies, text) {
 		return true
 	}
-	_, err := notation.ParseDiagnosis(s.parser.Definition.Vocabulary, text)
+	_, err := notation.ParseQueryDiagnosis(s.parser.Definition.Vocabulary, text)
 	return err == nil || len(input.NewProblem(err).Suggestions) > 0
 }
 

@@ -35,13 +35,10 @@ type RowResult struct {
 	correctionBytes int
 }
 
-// isExtentOfDisease reports whether stage is no stage group, but a term such as "metastatic" that can precede cancerType without changing it.
-func (p *Parser) isExtentOfDisease(stage, cancerType string) bool {
-	if _, err := notation.NormalizeStage(stage); err == nil {
-		return false
-	}
-	alone, aloneErr := notation.ParseDiagnosis(p.Definition.Vocabulary, cancerType)
-	joined, joinedErr := notation.ParseDiagnosis(p.Definition.Vocabulary, stage+" "+cancerType)
+// canModifyDiagnosis reports whether cell is a term such as "metastatic" or "adjuvant" that can precede cancerType without changing it.
+func (p *Parser) canModifyDiagnosis(cell, cancerType string) bool {
+	alone, aloneErr := notation.ParseQueryDiagnosis(p.Definition.Vocabulary, cancerType)
+	joined, joinedErr := notation.ParseQueryDiagnosis(p.Definition.Vocabulary, cell+" "+cancerType)
 	return aloneErr == nil && joinedErr == nil && joined.CancerType == alone.CancerType && slices.Equal(joined.Findings, alone.Findings)
 }
 
@@ -49,11 +46,15 @@ func (p *Parser) isExtentOfDisease(stage, cancerType string) bool {
 func (p *Parser) ParseRow(row Row) RowResult {
 	var result RowResult
 	tumor := profile.Profile{CancerType: normalizeCell(row.CancerType), Stage: strings.TrimSuffix(normalizeCell(row.Stage), ".")}
-	if p.isExtentOfDisease(tumor.Stage, tumor.CancerType) {
+	if _, err := notation.NormalizeStage(tumor.Stage); err != nil && p.canModifyDiagnosis(tumor.Stage, tumor.CancerType) {
 		tumor.CancerType, tumor.Stage = tumor.Stage+" "+tumor.CancerType, ""
 	}
+	line := strings.TrimSuffix(normalizeCell(row.Line), ".")
+	if _, err := notation.ParseLineNumber(line); err != nil && notation.ListPatientTerms(line) != nil && p.canModifyDiagnosis(line, tumor.CancerType) {
+		tumor.CancerType, line = line+" "+tumor.CancerType, ""
+	}
 	if tumor.CancerType != "" {
-		_, err := notation.ParseDiagnosis(p.Definition.Vocabulary, tumor.CancerType)
+		_, err := notation.ParseQueryDiagnosis(p.Definition.Vocabulary, tumor.CancerType)
 		result.addError("cancer_type", err)
 	} else if text := strings.TrimSpace(row.CancerType); text != "" {
 		result.Unused = append(result.Unused, fmt.Sprintf("%q names no cancer type, so every cancer type is matched", text))
@@ -64,7 +65,7 @@ func (p *Parser) ParseRow(row Row) RowResult {
 	p.parseFindingsCell(row.Findings, &tumor, &result)
 	_, err = notation.NormalizeStage(tumor.Stage)
 	result.addChoiceError("stage", row.Stage, err)
-	tumor.Line, err = notation.ParseLineNumber(strings.TrimSuffix(normalizeCell(row.Line), "."))
+	tumor.Line, err = notation.ParseLineNumber(line)
 	result.addChoiceError("line", row.Line, err)
 	tumor.PriorTherapies = SplitTherapies(row.PriorTherapies)
 	for _, item := range tumor.PriorTherapies[:min(len(tumor.PriorTherapies), eligibility.MaxTherapyCount)] { // NormalizeReport reports the limit
@@ -107,7 +108,7 @@ func (p *Parser) parseFindingsCell(cell string, tumor *profile.Profile, result *
 		if ecog := FindECOG(statement.Text); ecog != "" {
 			result.addError("findings", MergeECOG(tumor, ecog))
 			continue
-		} else if notation.FindConditionTerm(statement.Text) != "" { // ListFindingQualifiers has its term
+		} else if notation.ListPatientTerms(statement.Text) != nil { // ListFindingQualifiers has its terms
 			continue
 		}
 		if statement.IsBareResult && namesGene {

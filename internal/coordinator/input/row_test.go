@@ -2,6 +2,8 @@ package input
 
 import (
 	"fmt"
+	"reflect"
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
@@ -9,7 +11,7 @@ import (
 )
 
 func TestStageCellCanStateTheExtentOfDisease(t *testing.T) {
-	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }}
+	parser := newTestParser()
 	for row, expected := range map[Row]string{
 		{CancerType: "pancreatic cancer", Stage: "Metastatic"}:      "PANCREAS [metastatic]",
 		{CancerType: "SCLC", Stage: "extensive"}:                    "SCLC [extensive]",
@@ -31,14 +33,73 @@ func TestStageCellCanStateTheExtentOfDisease(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOrdinaryWordingIsRefused(t *testing.T) {
-	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }}
-	for _, row := range []Row{
-		{CancerType: "colon adenocarcinoma, adjuvant"},
-		{CancerType: "IDC", Findings: "premenopausal"},
-		{CancerType: "HGSOC", Findings: "platinum-resistant"},
-		{CancerType: "LUAD", Findings: "BRAF G469A (class 2)"},
+func newTestParser() *Parser {
+	return &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }}
+}
+
+func TestPatientStatementGivesTheSameProfileInEveryField(t *testing.T) {
+	parser := newTestParser()
+	for _, test := range []struct{ cancerType, findings, statement, term string }{
+		{"colon adenocarcinoma", "KRAS G12D", "adjuvant", "adjuvant"},
+		{"stage III rectal cancer", "MSS", "Neo-adjuvant setting", "neoadjuvant"},
+		{"IDC", "ER positive, HER2 negative", "premenopausal", "premenopausal"},
+		{"ER+ breast cancer", "HER2 1+", "peri-menopausal", "perimenopausal"},
+		{"HGSOC", "BRCA1 mutation", "platinum-resistant", "platinum resistant"},
+		{"NSCLC", "EGFR L858R", "Platinum refractory", "platinum refractory"},
+		{"NSCLC", "EGFR L858R", "previously treated", "previously treated"},
+		{"NSCLC", "ALK fusion", "brain mets", "brain metastases"},
+		{"NSCLC", "ALK fusion", "never smoker", "smoking history"},
+		{"COAD", "KRAS wildtype", "right-sided", "right sided"},
+		{"PAAD", "BRCA2 mutation", "maintenance", "maintenance"},
+		{"bladder cancer", "FGFR3 S249C", "LVEF 40%", "reduced lvef"},
 	} {
-		t.Run(row.CancerType+" "+row.Findings, func(t *testing.T) { require.KnownIssue(t, parser.ParseRow(row).Profile != nil, true, false) })
+		expected := *parser.ParseRow(Row{CancerType: test.cancerType, Findings: test.findings}).Profile
+		expected.Qualifiers = []string{test.term}
+		for _, row := range []Row{
+			{CancerType: test.cancerType + ", " + test.statement, Findings: test.findings},
+			{CancerType: test.cancerType + " (" + test.statement + ")", Findings: test.findings},
+			{CancerType: test.statement + " " + test.cancerType, Findings: test.findings},
+			{CancerType: test.cancerType, Findings: test.findings + ", " + test.statement},
+			{CancerType: test.cancerType, Findings: test.statement + "; " + test.findings},
+			{CancerType: test.cancerType, Findings: test.statement + "\n" + test.findings},
+			{CancerType: test.cancerType, Findings: test.findings, Line: test.statement},
+		} {
+			if result := parser.ParseRow(row); result.Profile == nil || !reflect.DeepEqual(*result.Profile, expected) {
+				t.Errorf("%+v gives %#v and the problems %+v, expected %#v", row, result.Profile, result.Problems, expected)
+			}
+		}
+	}
+}
+
+func TestClassOfABRAFChangeIsAQualifier(t *testing.T) {
+	tumor := newTestParser().ParseRow(Row{CancerType: "SKCM", Findings: "BRAF G469A (class 2)"}).Profile
+	require.Equal(t, fmt.Sprint(tumor, " ", tumor.Qualifiers), "SKCM, BRAF:G469A [class 2]")
+}
+
+func TestRefusalNamesItsCauseAndOffersNoWrongCorrection(t *testing.T) {
+	for _, test := range []struct {
+		row                    Row
+		cause, firstCorrection string
+	}{
+		{Row{CancerType: "colon cancer, no adjuvant"}, `"no adjuvant" is not read after Colon Adenocarcinoma`, ""},
+		{Row{CancerType: "NSCLC, ECOG 1"}, `"ECOG 1" is not read after`, ""},
+		{Row{CancerType: "brain, liver mets"}, `"liver mets" is not read after`, ""},
+		{Row{CancerType: "stage II NSCLC, brain mets"}, "gives stage II and metastases", ""},
+		{Row{CancerType: "metastatic liver cancer"}, "unknown cancer type", ""},
+		{Row{CancerType: "ovarian cancer, platinum resistnt"}, "is not read after", "ovarian cancer, platinum resistant"},
+		{Row{CancerType: "NSCLC maintenance"}, `"maintenance" is read only in`, ""},
+		{Row{CancerType: "IDC", Findings: "hormone refractory"}, `"hormone refractory" is read only in these cancer types: Prostate`, ""},
+		{Row{CancerType: "IDC", Findings: "ER+ HER2- premenopausal"}, "put a comma", ""},
+		{Row{CancerType: "IDC", Findings: "ER+, not premenopausal"}, `unknown ER result "premenopausal"`, ""},
+		{Row{CancerType: "IDC", Findings: "BRCA2 K3326* (class 2)"}, "pathogenic, VUS or benign", ""},
+		{Row{CancerType: "LUAD", Findings: "EGFR L858R, stage IV"}, "give it as the stage", ""},
+		{Row{CancerType: "LUAD", Findings: "no brain metastases"}, `"BRAIN"`, ""},
+		{Row{CancerType: "LUAD", Findings: "KRAS G12C (mass)"}, `"mass"`, ""},
+		{Row{CancerType: "LUAD", Findings: "EGRF amplifcation"}, `"EGRF"`, "EGFR amplifcation"},
+	} {
+		problems := newTestParser().ParseRow(test.row).Problems
+		if len(problems) != 1 || !strings.Contains(problems[0].Message, test.cause) || append(problems[0].Suggestions, "")[0] != test.firstCorrection {
+			t.Errorf("%+v has the problems %+v, expected %q and the correction %q", test.row, problems, test.cause, test.firstCorrection)
+		}
 	}
 }

@@ -37,7 +37,8 @@ func runClinicalCases(t *testing.T, methodVersion int, tests []clinicalCase) {
 		return []profile.Biomarker{{Gene: text}}[:min(len(text), 1)]
 	}
 	for _, test := range tests {
-		therapies := require.Value(eligibility.ParseTherapies(strings.NewReader("platinum\ntaxane\n" + test.therapy + "\nanti_pd1")))
+		// Platinum stands for any other therapy, also in GIST, whose regimen list lacks it.
+		therapies := require.Value(eligibility.ParseTherapies(strings.NewReader("platinum standard_in=GIST\ntaxane\n" + test.therapy + "\nanti_pd1")))
 		definition := definition.NewDefinition(therapies, vocabulary.BuiltinVocabulary(), "")
 		p := require.Value(definition.NormalizeProfile(profile.Profile{
 			CancerType: test.cancerType, Biomarkers: listFindings(test.biomarkers), Context: listFindings(test.context), PriorTherapies: strings.Fields(test.priorTherapy),
@@ -79,6 +80,15 @@ func TestBothMethodsApplyPredictorsAndTheOrderOfUse(t *testing.T) {
 			{alkTherapy, 20, "LUAD", "ALK fusion", "", "lorlatinib", "platinum", `"reason":"failed"`},
 		})
 	}
+}
+
+func TestClassWithoutAListedRegimenIsNeverSuggested(t *testing.T) {
+	runClinicalCases(t, answer.MethodVersion4, []clinicalCase{
+		{"fluoropyrimidine", 60, "PLMESO", "", "", "", "", "fluoropyrimidine leads, but no listed regimen of this cancer type"},
+		{"fluoropyrimidine", 0, "PLMESO", "", "", "", "platinum", "No listed regimen of this cancer type has a drug of its class."},
+		{"fluoropyrimidine standard_in=PLMESO", 60, "PLMESO", "", "", "", "fluoropyrimidine", ""},
+		{"fluoropyrimidine", 60, "STAD", "", "", "", "fluoropyrimidine", "!listed regimen"},
+	})
 }
 
 func TestOffTargetTherapyOfFewPatientsCausesNoEscalation(t *testing.T) {

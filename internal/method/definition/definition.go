@@ -37,12 +37,12 @@ func NewDefinition(therapies []eligibility.Therapy, vocabulary *vocabulary.Vocab
 		therapies[index].Vocabulary = vocabulary
 		therapies[index].CacheRules()
 	}
-	return &Definition{Therapies: therapies, Vocabulary: vocabulary, DefaultEndpoint: defaultEndpoint}
+	return (&Definition{Therapies: therapies, Vocabulary: vocabulary, DefaultEndpoint: defaultEndpoint}).bindRegimenLists()
 }
 
 // DefaultDefinition returns the default therapies and the built-in vocabulary.
 func DefaultDefinition() *Definition {
-	return &Definition{Therapies: eligibility.DefaultTherapies(), Vocabulary: vocabulary.BuiltinVocabulary()}
+	return (&Definition{Therapies: eligibility.DefaultTherapies(), Vocabulary: vocabulary.BuiltinVocabulary()}).bindRegimenLists()
 }
 
 // Digest returns a hex SHA-256 that is equal for two definitions only if they

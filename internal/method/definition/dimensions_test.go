@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -87,6 +88,14 @@ func TestOnlyChangedListsChangeTheDigest(t *testing.T) {
 		if (parsed.Digest() == builtin) != isEqual {
 			t.Errorf("%q gives the digest %s, and the built-in one is %s", text, parsed.Digest(), builtin)
 		}
+	}
+}
+
+func TestOwnRegimenListDecidesWhichClassesCanBeSuggested(t *testing.T) {
+	const taxaneIndex = 1
+	for text, hasObjection := range map[string]bool{"# no change\n": true, "[[list]]\nname = 'mesothelioma'\nregimens = ['docetaxel']\n": false} {
+		parsed := require.Value(definition.Parse(definition.Files{definition.RegimensIndex: []byte(text)}, definition.Paths{}, ""))
+		require.Equal(t, eligibility.AssessTherapies(profile.Profile{CancerType: "PLMESO"}, parsed.Therapies)[taxaneIndex].Objection != "", hasObjection)
 	}
 }
 

@@ -127,7 +127,7 @@ func (d *Definition) normalizeTumor(input profile.Profile, isKnownGene func(stri
 	var diagnosis notation.Diagnosis
 	var err error
 	if strings.TrimSpace(input.CancerType) != "" {
-		if diagnosis, err = notation.ParseDiagnosis(v, input.CancerType); err != nil {
+		if diagnosis, err = notation.ParseQueryDiagnosis(v, input.CancerType); err != nil {
 			return profile.Profile{}, err
 		}
 	} else if len(input.Biomarkers) == 0 {
@@ -161,6 +161,9 @@ func (d *Definition) normalizeTumor(input profile.Profile, isKnownGene func(stri
 		return profile.Profile{}, err
 	}
 	if canonical.Qualifiers, err = notation.ListQualifiers(v, input, canonical); err != nil {
+		return profile.Profile{}, err
+	}
+	if err := notation.CheckPatientTerms(v, canonical.GetPatientCancerType(), canonical.Qualifiers); err != nil {
 		return profile.Profile{}, err
 	}
 	return d.arrangeFindings(canonical, diagnosis.Findings)
@@ -214,8 +217,8 @@ func collectQueryFindings(field string, texts []notation.ParsedFindings) (findin
 			err := parsed.Errors[0]
 			if notation.IsECOGField(err.Text) {
 				err = profile.NewFieldError("gene", nil, "%s is no finding; give it as ecog", profile.QuoteTerm(err.Text))
-			} else if term := notation.FindConditionTerm(err.Text); term != "" {
-				err = profile.NewFieldError("gene", nil, "%s is no finding; give %q as a qualifier", profile.QuoteTerm(err.Text), term)
+			} else if terms := notation.ListPatientTerms(err.Text); terms != nil {
+				err = profile.NewFieldError("gene", nil, "%s is no finding; give \"%s\" as a qualifier", profile.QuoteTerm(err.Text), strings.Join(terms, `" and "`))
 			}
 			err.Field = fmt.Sprintf("%s[%d].%s", field, index, err.Field)
 			return nil, err

@@ -21,6 +21,20 @@ func (d *Definition) FindRegimenList(cancerType string) *regimen.List {
 	return d.GetRegimenLists().FindList(d.Vocabulary.Lineage(cancerType))
 }
 
+// OmitsClass implements eligibility.RegimenLists.
+func (d *Definition) OmitsClass(cancerType, class string) bool {
+	list := d.FindRegimenList(cancerType)
+	return len(list.CancerTypes) > 0 && !list.HasClass(class)
+}
+
+// bindRegimenLists lets the clinical rules of d.Therapies read the lists of d, and returns d.
+func (d *Definition) bindRegimenLists() *Definition {
+	for index := range d.Therapies {
+		d.Therapies[index].RegimenLists = d
+	}
+	return d
+}
+
 // ListRows returns the therapies that the packets for the canonical profile p count. The caller must not modify them.
 func (d *Definition) ListRows(p profile.Profile) []eligibility.Therapy {
 	if p.IsRegimenLevel() {
@@ -36,7 +50,7 @@ func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
 	}
 	rows := slices.Clone(d.ListRows(p))
 	for index := range rows {
-		rows[index].Vocabulary, rows[index].NetworkTherapies = d.Vocabulary, d.Therapies
+		rows[index].Vocabulary, rows[index].NetworkTherapies, rows[index].RegimenLists = d.Vocabulary, d.Therapies, d
 	}
 	return rows
 }

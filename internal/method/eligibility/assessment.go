@@ -85,7 +85,7 @@ func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 		assessments[index] = assessRegimen(evaluations[index])
 	}
 	shareRequirements(assessments, evaluations)
-	setObjections(assessments, therapies, subject)
+	setObjections(assessments, evaluations, subject)
 	if !p.IsRegimenLevel() { // a regimen has no partner outside its own row
 		setContinuedPartners(assessments, evaluations, therapies)
 	}

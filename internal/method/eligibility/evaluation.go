@@ -144,6 +144,9 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		if exclusion, isExcluded := e.findExclusion(); isExcluded {
 			assessment.appendNote(fmt.Sprintf("Its results include %s, which is not for %s.", e.joinMemberNames(exclusion.covered), exclusion.Tumors))
 		}
+		if assessment.Standing.IsRankable() && e.isUnlisted() {
+			assessment.appendNote("No listed regimen of this cancer type has a drug of its class.")
+		}
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)
 	}

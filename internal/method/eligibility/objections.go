@@ -6,8 +6,8 @@ import (
 	"tolvera.example/oncopool/internal/method/drug"
 )
 
-// setObjections gives each of therapies that can be ranked the cause of the first objection against it.
-func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
+// setObjections gives each therapy that can be ranked the cause of the first objection against it.
+func setObjections(assessments []Assessment, evaluations [][]evaluation, p *patient) {
 	for _, objection := range loadRules().Objections {
 		if !objection.objectsFor(p) {
 			continue
@@ -15,7 +15,7 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 		for index := range assessments {
 			assessment := &assessments[index]
 			canRank := assessment.Standing.IsRankable() || assessment.IsMajoritySufficient
-			if canRank && assessment.Objection == "" && objection.objectsTo(&therapies[index]) {
+			if canRank && assessment.Objection == "" && objection.objectsTo(evaluations[index]) {
 				assessment.Objection = objection.Cause
 			}
 		}
@@ -37,8 +37,23 @@ func (r *rule) objectsFor(p *patient) bool {
 	return true
 }
 
-// objectsTo reports whether the objection r holds against t. Without Drugs, it holds against every therapy.
-func (r *rule) objectsTo(t *Therapy) bool {
+// objectsTo reports whether the objection r holds against the therapy of components. Without Drugs and IsUnlisted, it holds against every therapy.
+func (r *rule) objectsTo(components []evaluation) bool {
+	if r.IsUnlisted {
+		return slices.ContainsFunc(components, func(e evaluation) bool { return e.isUnlisted() })
+	}
+	t := components[0].therapy
 	isCovered := func(d drug.Drug) bool { return r.coversDrug(d) && (!r.NeedsOwnRow || !d.IsUnspecified()) }
 	return len(r.Drugs) == 0 || slices.ContainsFunc(t.listDrugs(), isCovered) && r.holdsInTherapy(t)
+}
+
+// isUnlisted reports whether neither a use nor the regimen list of the patient's cancer type declares that the component is given there.
+// A list says nothing about a class of unrelated drugs, or about a name that the drug dictionary lacks.
+func (e *evaluation) isUnlisted() bool {
+	lists, class := e.therapy.RegimenLists, e.members[0].Class
+	if lists == nil || !lists.OmitsClass(e.patient.GetPatientCancerType(), class) {
+		return false
+	}
+	hasOwnUse := e.isSelected() || e.isImplied || slices.ContainsFunc(e.uses, func(use boundRule) bool { return len(use.CancerTypes) > 0 && len(use.Findings) == 0 })
+	return !hasOwnUse && drug.FindListedDrugs(class) != nil && !slices.Contains(loadRules().UnrelatedClasses, class)
 }

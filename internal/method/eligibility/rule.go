@@ -40,6 +40,7 @@ type rule struct {
 	NeedsMajority       bool       `toml:"needs_majority"`
 	NeedsOwnRow         bool       `toml:"needs_own_row"`
 	IsPresumed          bool       `toml:"is_presumed"`
+	IsUnlisted          bool       `toml:"is_unlisted"`
 	UnlessMatched       bool       `toml:"unless_matched"`
 
 	// Tumors describes, in a note, the tumors that the rule is about.

@@ -13,7 +13,7 @@ import (
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "9"
+const RulesVersion = "10"
 
 //go:embed rules.toml
 var rulesText string

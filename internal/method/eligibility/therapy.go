@@ -48,7 +48,16 @@ type Therapy struct {
 	// NetworkTherapies lets the rows of a regimen list resolve the prior therapies that only the network's therapies file names.
 	NetworkTherapies []Therapy `json:"-"`
 
+	// RegimenLists is set by a definition. Without it, no objection with IsUnlisted holds.
+	RegimenLists RegimenLists `json:"-"`
+
 	cache *componentCache
+}
+
+// RegimenLists is what the clinical rules read of a network's regimen lists.
+type RegimenLists interface {
+	// OmitsClass reports whether cancerType has a list other than the general one, and no regimen of it has a drug of class.
+	OmitsClass(cancerType, class string) bool
 }
 
 // componentCache is shared by the copies of a therapy. once sets components.

@@ -27,7 +27,7 @@ type nameModifier struct {
 // loadNameModifiers maps the joined result of spellName to its modifier.
 var loadNameModifiers = sync.OnceValue(func() map[string]nameModifier {
 	modifiers := map[string]nameModifier{}
-	for _, kind := range [...]string{"+", "@"} {
+	for _, kind := range [...]string{"*", "+", "@"} {
 		for codes, phrase := range iterateNameEntries(kind) {
 			words := spellName(phrase)
 			modifier := modifiers[strings.Join(words, " ")]

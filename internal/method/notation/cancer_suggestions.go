@@ -49,7 +49,7 @@ func correctMisspeltWord(v *vocabulary.Vocabulary, text string) (corrections []s
 		for _, candidate := range listNearWords(word, known) {
 			corrected := before + candidate + after
 			if diagnosis, err := parseDiagnosis(v, corrected); err == nil {
-				if diagnosis.Stage == "" && diagnosis.Findings == nil {
+				if diagnosis.Stage == "" && diagnosis.Findings == nil && len(listDiagnosisQualifiers(v, corrected)) == 0 {
 					corrected = diagnosis.CancerType
 				}
 				corrections, tissues = append(corrections, corrected), append(tissues, v.GetTissue(diagnosis.CancerType))

@@ -49,12 +49,15 @@ func NormalizeStoredCode(v *vocabulary.Vocabulary, code string) (string, error) 
 	return NormalizeCancerType(v, code)
 }
 
+// unknownTypePrefix starts the message for a text that has no reading.
+const unknownTypePrefix = "unknown cancer type"
+
 // NormalizeCancerType returns the OncoTree code for a current or retired code, an abbreviation or a name,
 // or a *FieldError. A name that also states findings, such as TNBC, is an error: ParseDiagnosis reads it.
 func NormalizeCancerType(v *vocabulary.Vocabulary, text string) (string, error) {
 	switch codes := findCancerTypes(v, strings.TrimSpace(text)); len(codes) {
 	case 0:
-		return "", profile.NewFieldError("cancer_type", suggestCancerTypes(v, strings.TrimSpace(text)), "unknown cancer type %s; expected an OncoTree code or name", profile.QuoteTerm(text))
+		return "", profile.NewFieldError("cancer_type", suggestCancerTypes(v, strings.TrimSpace(text)), unknownTypePrefix+" %s; expected an OncoTree code or name", profile.QuoteTerm(text))
 	case 1:
 		if err := checkAbbreviation(v, text, text, codes[0]); err != nil {
 			return "", err

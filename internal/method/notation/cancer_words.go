@@ -20,12 +20,12 @@ import (
 //go:embed cancer_names.txt
 var cancerNamesText string
 
-// iterateNameEntries yields the words before "=" and each name after it, for the entries of cancer_names.txt of one kind: "~", "?", "@", "+", "!", ">" or "".
+// iterateNameEntries yields the words before "=" and each name after it, for the entries of cancer_names.txt of one kind: "~", "?", "@", "+", "*", "!", ">" or "".
 func iterateNameEntries(kind string) iter.Seq2[[]string, string] {
 	return func(yield func([]string, string) bool) {
 		for line := range strings.Lines(cancerNamesText) {
 			head, names, isEntry := strings.Cut(strings.TrimSpace(line), " = ")
-			if words := strings.TrimLeft(head, "~?@+!>#"); isEntry && head == kind+words {
+			if words := strings.TrimLeft(head, "~?@+*!>#"); isEntry && head == kind+words {
 				for name := range strings.SplitSeq(names, ", ") {
 					if !yield(strings.Fields(words), name) {
 						return

@@ -6,27 +6,33 @@ import (
 	"sync"
 )
 
-// This file reads the statements among the findings that are about the patient, and give a qualifier in place of a finding.
+// This file reads the conditions of a patient, which give a qualifier in place of a finding.
 
 // condition is a qualifier's term with the pattern of a whole statement.
 type condition struct{ term, pattern string }
 
 const zygosityPattern = `(?:,? \(?(?:(?:hetero|homo)zygous|carrier|(?:poor|intermediate) metaboli[sz]er)\)?)*`
 
-// The clinical rules read all but the last three.
+// The clinical rules read those before "hla a02 positive".
 var conditions = []condition{
 	{"dpd deficiency", `(?:partial |complete )?(?:dpd|dihydropyrimidine dehydrogenase) deficien(?:t|cy)|dpyd (?:poor|intermediate) metaboli[sz]er|` +
 		`dpyd:? ?(?:\*1/)?\*(?:2a|13)(?:/\*(?:1|2a|13))?` + zygosityPattern},
-	{"ugt1a1 deficiency", `ugt1a1 poor metaboli[sz]er|ugt1a1:? ?\*(?:28|6)(?:/\*(?:28|6)| homozygous)` + zygosityPattern},
+	{"ugt1a1 deficiency", `ugt1a1 (?:deficien(?:t|cy)|poor metaboli[sz]er)|ugt1a1:? ?\*(?:28|6)(?:/\*(?:28|6)| homozygous)` + zygosityPattern},
 	{"cisplatin ineligible", `cisplatin[ -](?:ineligible|unfit)|(?:ineligible|unfit|not eligible) for cisplatin`},
 	{"platinum ineligible", `platinum[ -](?:ineligible|unfit)|(?:ineligible|unfit|not eligible) for platinum`},
 	{"reduced lvef", `(?:reduced|low) lvef|lvef:? (?:of )?(?:[1-4]\d|< ?50) ?%`},
 	{"interstitial lung disease", `interstitial lung disease|ild|(?:pulmonary|lung) fibrosis`},
 	{"autoimmune disease", `(?:active )?autoimmune disease`},
 	{"organ transplant", `(?:organ|kidney|renal|liver|heart|lung) transplant(?: recipient)?`},
-	{"hla a02 negative", `hla-a\*?0?2(?::01)?[ -]neg(?:ative)?`},
+	// These two are no modifiers of a name, because an import would then count a course with that diagnosis as advanced.
+	{"adjuvant", `adjuvant(?: setting| intent)?`},
+	{"neoadjuvant", `neo-?adjuvant(?: setting| intent)?`},
+	{"hla a02 negative", `hla[ -]a\*?0?2(?::01)?[ -]neg(?:ative)?`},
 	{"hla a02 positive", `hla-a\*0?2(?::01)?[ -]pos(?:itive)?`},
 	{"normal lvef", `normal lvef|lvef:? (?:of )?(?:>=? ?)?[5-8]\d ?%`},
+	{"age", `aged?:? ?\d\d|\d\d[ -]?(?:y/?o|years?[ -]old)`},
+	{"grade", `(?:nottingham |nuclear |histologic )?grade:? ?(?:[1-4]|I{1,3}|IV)|gleason(?: score)?:? ?\d[\d+= ]*`},
+	{"smoking history", `(?:never|non|ex|former|current)?[ -]?smoker`},
 	{"no driver", `no (?:known |actionable )?driver(?:s| mutations?| alterations?)?`},
 }
 
@@ -47,6 +53,3 @@ func FindConditionTerm(text string) string {
 	}
 	return conditions[slices.IndexFunc(groups[1:], func(group string) bool { return group != "" })].term
 }
-
-// isPatientField reports whether text starts with a statement about the patient, which changes no finding beside it.
-func isPatientField(text string) bool { return IsECOGField(text) || FindConditionTerm(text) != "" }

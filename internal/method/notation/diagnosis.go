@@ -47,7 +47,7 @@ func parseDiagnosis(v *vocabulary.Vocabulary, text string) (Diagnosis, error) {
 		return Diagnosis{}, err
 	}
 	if stage != "" && stage != "IV" && statesDistantMetastasis(removeRegionalSpread(v, name, code, stage)) {
-		return Diagnosis{}, profile.NewFieldError("cancer_type", nil, "%s gives stage %s and metastases; give the current stage", profile.QuoteTerm(text), stage)
+		return Diagnosis{}, newSpreadError(text, stage)
 	}
 	if stage != "" && inSituPattern.MatchString(v.GetCancerTypeName(code)) {
 		return Diagnosis{}, profile.NewFieldError("cancer_type", nil, "%s gives stage %s for a tumor in situ; name the invasive cancer", profile.QuoteTerm(text), stage)
@@ -56,6 +56,10 @@ func parseDiagnosis(v *vocabulary.Vocabulary, text string) (Diagnosis, error) {
 		return Diagnosis{}, err
 	}
 	return Diagnosis{code, stage, findings}, nil
+}
+
+func newSpreadError(text, stage string) error {
+	return profile.NewFieldError("cancer_type", nil, "%s gives stage %s and metastases; give the current stage", profile.QuoteTerm(text), stage)
 }
 
 var (

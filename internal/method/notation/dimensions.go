@@ -58,3 +58,6 @@ var ecogFieldPattern = lazyregexp.New(`(?i)^ *(?:ecog(?:[ -]?ps)?|(?:who )?ps|pe
 
 // IsECOGField reports whether text starts with a statement such as "ECOG 1" or "PS 2".
 func IsECOGField(text string) bool { return ecogFieldPattern.MatchString(text) }
+
+// stageFieldPattern is ecogFieldPattern for a stage group.
+var stageFieldPattern = lazyregexp.New(`(?i)^ *stage[ :]*(?:IV|I{1,3}|[1-4])[A-C]? *(?:[,;\n]|\.?$|\. )`)

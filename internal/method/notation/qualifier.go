@@ -106,6 +106,11 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *p
 			(gene != "ERBB2" || hasSubject(scope)) && !containsKind(before[max(index-2, 0):], prepositionToken)
 	case "attribute": // its denial says nothing about the alteration, as in "mutation, not biallelic"
 		isValid = !isNegated(scope)
+	case "functional": // a class of BRAF is its mechanism, whereas the IARC classes 1 to 3 are benign or uncertain
+		if gene != "BRAF" || !containsKind(scope, changeToken) {
+			return profile.NewFieldError("variant", nil, "a class from 1 to 3 is read only beside a protein change of BRAF; give the change of %s with pathogenic, VUS or benign", gene)
+		}
+		isValid = !isNegated(scope)
 	case "transitive":
 		isValid = len(after) > 0 && after[0].kind != separatorToken && !isBare(statement[index+1:]) || containsKind(after, geneToken, pairToken) || containsKind(after, labelToken)
 	case "level": // microsatellites are also a feature of melanomas

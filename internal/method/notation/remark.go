@@ -18,7 +18,7 @@ var (
 		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|` +
 		`(?:synaptophysin|chromogranin|napsin(?: a)?|(?:pan-?)?(?:cyto)?keratin|vimentin|desmin|calretinin|mammaglobin|inhibin|melan-?a|(?:lymph[ -])?nodes?|margins?)[ :-]*(?:positive|negative|[+-])|` +
 		`(?:oncotype(?: dx)?|recurrence score)[ :]*\d+|(?:adeno|squamous cell )?carcinoma|foundation ?one(?: cdx)?|caris|tempus|` +
-		`(?:report |collection )?date[ :]+[\d./-]+|(?:never|non|ex|former|current)?[ -]?smoker|male|female|(?:pre|post)-?menopausal|` +
+		`(?:report |collection )?date[ :]+[\d./-]+|` +
 		`(?:method|platform|panel|lab|laboratory) ?:.*|(?:specimen|sample|site) ?:(?:[ ,]+(?:left|right|lung|liver|breast|colon|skin|bone|marrow|brain|pleural|fluid|lymph|node|` +
 		`core|needle|biopsy|resection|excision|cytology|ffpe|block|tumou?r|tissue|blood|primary|metastasis|[A-Z]{0,3}\d[\dA-Z-]*))+)\.?$`)
 	// otherSubjectPattern matches the words that give the following results to another person, tumor or time.
@@ -30,7 +30,7 @@ var (
 func (p *textParser) applyRemarkScope(current *statement) {
 	words := current.words
 	isUnread := containsKind(words, unknownToken) && (!current.isCompact() || !current.isUnknownItem())
-	if isUnread && otherSubjectPattern.MatchString(p.cutBeforeGene(current.text)) { // in "EGFR T790M on prior biopsy", the word is about one finding
+	if isUnread && !isPatientField(current.text) && otherSubjectPattern.MatchString(p.cutBeforeGene(current.text)) { // in "EGFR T790M on prior biopsy", the word is about one finding
 		p.scope.enterUnreadSection()
 		p.scope.isOtherSubject = true
 	}

@@ -40,6 +40,7 @@ func ParseStatements(v *vocabulary.Vocabulary, cells []string, isKnownGene func(
 				current.findings[findingIndex] = profile.Biomarker{Gene: "1P19Q", Variant: "codeleted"}
 			}
 		}
+		parser.removeUselessSuggestions(current)
 		namesSubject := current.namesGene() || containsKind(current.words, classToken, labelToken) || containsValue(current.words, qualifierToken, "specimen", "germline", "other")
 		statements[index] = Statement{
 			Text: current.text, CellIndex: cellIndexes[min(current.cellIndex, len(cellIndexes)-1)],
@@ -48,6 +49,27 @@ func ParseStatements(v *vocabulary.Vocabulary, cells []string, isKnownGene func(
 		}
 	}
 	return statements
+}
+
+// removeUselessSuggestions keeps the suggestions with which current can be read, at once or after the correction of another word.
+// A word that is spelled correctly and is no term has near ones too, as "brain metastases" has "BRAF metastases".
+func (p *textParser) removeUselessSuggestions(current *statement) {
+	invalid := current.err
+	if invalid == nil {
+		return
+	}
+	var useful []string
+	corrections := invalid.ListCorrections(current.text)
+	for index, corrected := range corrections {
+		next := p.readAlone(corrected).err
+		isOtherTypingError := next != nil && len(next.Suggestions) > 0 && !slices.Equal(next.Suggestions, invalid.Suggestions)
+		if next == nil || isOtherTypingError {
+			useful = append(useful, invalid.Suggestions[index])
+		}
+	}
+	if corrections != nil {
+		invalid.Suggestions = useful
+	}
 }
 
 func (s *statement) endsWithGeneAlone() bool {

@@ -524,7 +524,7 @@ func (p *textParser) parseStatementWithoutGene(current *statement, isAfterHeadin
 	if current.isOtherField() || isDescription && current.terminator != '\n' {
 		return
 	}
-	isLine := current.terminator == '\n'
+	isLine := current.terminator == '\n' && !isPatientField(current.text) // which is no heading
 	switch {
 	case !isRead && isLine && !containsKind(words, colonToken):
 		p.test.enterUnreadHeading()

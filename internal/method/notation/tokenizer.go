@@ -1,10 +1,13 @@
 package notation
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
+
+	"github.com/agnivade/levenshtein"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -84,15 +87,34 @@ func (t *tokenizer) newUnknownWordError() *profile.FieldError {
 	if length == 0 {
 		length = len(t.text)
 	}
+	switch isDenied := containsKind(t.tokens[max(len(t.tokens)-2, 0):], negatorToken); {
+	case stageFieldPattern.MatchString(t.original):
+		return profile.NewFieldError("gene", nil, "%s is no finding; give it as the stage", profile.QuoteTerm(t.original))
+	case t.lastGene != "" && !isDenied && isPatientField(strings.TrimSuffix(t.original, ")")):
+		return profile.NewFieldError("variant", nil, "%s is about the patient; put a comma between it and the findings, without parentheses", profile.QuoteTerm(t.original[:length]))
+	}
 	if word := t.text[:length]; t.lastGene == "" || t.vocabulary.AmbiguousAliases[word] != nil || t.vocabulary.IsMistypedGene(word) {
 		return t.vocabulary.NewGeneError(word)
 	}
 	if results := profile.MarkerVariants[t.lastGene]; results != nil {
 		return profile.NewFieldError("variant", slices.Clone(results), "unknown %s result %s", t.lastGene, profile.QuoteTerm(t.original[:length])).SetTerm(t.text[:length])
 	}
-	return profile.NewFieldError("variant", profile.FindSuggestions(strings.ToLower(t.text[:length]), variantSpellings),
+	return profile.NewFieldError("variant", suggestVariants(strings.ToLower(t.text[:length])),
 		"unknown %s variant %s; expected a protein change such as V600E, a class such as fusion or amp, or no variant for any alteration",
 		t.lastGene, profile.QuoteTerm(t.original[:length])).SetTerm(t.text[:length])
+}
+
+// suggestVariants returns the classes of which word can be a typing error. Two changed letters make a short word another one, as in "mass" and "loss".
+func suggestVariants(word string) []string {
+	const minLengthForTwoEdits = 6
+	spellings := variantSpellings
+	if len(word) < minLengthForTwoEdits {
+		spellings = maps.Clone(spellings)
+		maps.DeleteFunc(spellings, func(spelling, _ string) bool {
+			return !strings.Contains(spelling, word) && levenshtein.ComputeDistance(word, spelling) > 1 && !slices.Contains(profile.ListTranspositions(word), spelling)
+		})
+	}
+	return profile.FindSuggestions(word, spellings)
 }
 
 // antibodyClones maps a stain to those of its clones that are also gene symbols, as in "ER (SP1)".

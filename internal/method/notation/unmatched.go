@@ -100,7 +100,8 @@ func ListQualifiers(v *vocabulary.Vocabulary, input, canonical profile.Profile) 
 		}
 	}
 	if input.CancerType != canonical.CancerType && canonical.CancerType != "" {
-		terms = append(terms, listDiagnosisQualifiers(v, input.CancerType)...)
+		name, patientTerms := splitQueryDiagnosis(v, input.CancerType)
+		terms = slices.Concat(terms, patientTerms, listDiagnosisQualifiers(v, name))
 	}
 	for _, b := range slices.Concat(input.Biomarkers, input.Context) {
 		if !slices.Contains(canonical.Biomarkers, b) && !slices.Contains(canonical.Context, b) {
@@ -159,10 +160,7 @@ func listNameQualifiers(v *vocabulary.Vocabulary, name, code string) (terms []st
 	name = pluralPattern.ReplaceAllString(removeGradeDetails(name), "$1")
 	name = metastaticPrefixPattern.ReplaceAllStringFunc(name, cutFirstLetter)
 	name = loadInnerSpreadPattern().ReplaceAllStringFunc(name, func(spread string) string {
-		var siteTerms []string
-		for _, phraseTerms := range iteratePhrases(splitName(spread), tables.bySpreadWord) {
-			siteTerms = append(siteTerms, phraseTerms...)
-		}
+		siteTerms := listSpreadTerms(spread)
 		if siteTerms == nil {
 			return " metastatic "
 		}
@@ -191,6 +189,14 @@ func listNameQualifiers(v *vocabulary.Vocabulary, name, code string) (terms []st
 	}
 	if len(otherWords) > 0 && hasUnknownNameWord(v, otherWords, name, code) {
 		terms = append(terms, otherDiagnosisTerm)
+	}
+	return terms
+}
+
+// listSpreadTerms returns the terms for the sites and the other details in a phrase about the spread of a tumor.
+func listSpreadTerms(spread string) (terms []string) {
+	for _, phraseTerms := range iteratePhrases(splitName(spread), loadQualifierTables().bySpreadWord) {
+		terms = append(terms, phraseTerms...)
 	}
 	return terms
 }
@@ -231,9 +237,7 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 	for rest := foldCharacters(text); rest != ""; {
 		var current *statement
 		current, rest = cutStatement(rest)
-		if term := FindConditionTerm(current.text); term != "" {
-			terms = append(terms, term)
-		}
+		terms = append(terms, ListPatientTerms(current.text)...)
 		if isPatientField(current.text) {
 			continue
 		}

@@ -24,7 +24,12 @@ type List struct {
 
 	// rowsByDrug has, for a drug's name, the bit 1<<index of each row that requires or permits it.
 	rowsByDrug map[string]uint64
+	// classes holds those of the drugs in rowsByDrug.
+	classes map[string]bool
 }
+
+// HasClass reports whether a regimen requires or permits a drug of class.
+func (l *List) HasClass(class string) bool { return l.classes[class] }
 
 // GetOtherIndex returns the index of the row for the courses that match no regimen.
 func (l *List) GetOtherIndex() int { return len(l.Rows) - 1 }

@@ -195,7 +195,7 @@ func (f *file) buildList(entry listEntry) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("optional: %w", err)
 	}
-	list := &List{Name: entry.Name, CancerTypes: entry.CancerTypes, rowsByDrug: map[string]uint64{}}
+	list := &List{Name: entry.Name, CancerTypes: entry.CancerTypes, rowsByDrug: map[string]uint64{}, classes: map[string]bool{}}
 	for _, text := range entry.Regimens {
 		row, optional, err := f.parseRegimen(text)
 		if err == nil {
@@ -215,6 +215,7 @@ func (l *List) addRow(row eligibility.Therapy, optional []drug.Drug) error {
 	rowBit := uint64(1) << len(l.Rows)
 	for _, d := range append(slices.Concat(row.Slots...), optional...) {
 		l.rowsByDrug[d.Name] |= rowBit
+		l.classes[d.Class] = true
 	}
 	for index, earlier := range l.Rows {
 		bothBits := rowBit | 1<<index

@@ -70,7 +70,7 @@ func Parse(parser *input.Parser, state State) View {
 	f := parseEntries(parser, state.Entries)
 	view, tumor := View{Entries: f.entries, Items: f.items}, state.Profile
 	if len(f.items) > 0 {
-		diagnosis, _ := notation.ParseDiagnosis(parser.Definition.Vocabulary, state.CancerType) // NormalizeReport returns the error
+		diagnosis, _ := notation.ParseQueryDiagnosis(parser.Definition.Vocabulary, state.CancerType) // NormalizeReport returns the error
 		tumor.Biomarkers = f.selectMatches(diagnosis.CancerType, state.TherapyLevel)
 	}
 	specific := profile.ListSpecificFindings(append(f.listFindings(true), f.listFindings(false)...))

@@ -142,7 +142,7 @@ func (f *findingsField) addStatement(statement notation.Statement, isFirst bool)
 		f.addItem(Item{Text: statement.Text, Reason: reasonECOG, entryIndex: statement.CellIndex})
 		return
 	}
-	if notation.FindConditionTerm(statement.Text) != "" {
+	if notation.ListPatientTerms(statement.Text) != nil {
 		f.addItem(Item{Text: statement.Text, Reason: reasonCondition, entryIndex: statement.CellIndex})
 		return
 	}
