@@ -199,6 +199,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Small rows that lead over large ones](small-rows.md) | current |
 | [A second board trial, and a sweep of real records](second-board-trial.md) | current |
 | [A third board trial](third-board-trial.md) | current |
+| [Classes without a listed regimen](unlisted-classes.md) | current |
+| [Patient statements in any field](patient-statements.md) | current |
 | [Checks that had been eased](restored-checks.md) | current |
 | [Fault scripts and tests that ordered changes outdated](outdated-fault-scripts.md) | current |
 | [Review of every caveat](caveats.md) | current |

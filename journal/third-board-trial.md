@@ -69,6 +69,8 @@ A wrong guess was that no rule could read the menopausal status, because the fin
 
 ## Open
 
+[Patient statements in any field](patient-statements.md) records the repair of both.
+
 - The refusals need a change of the grammar. `pre-menopausal` and `perimenopausal` are refused in the diagnosis too.
   Wrong guess: that `ER 95%, PR 60%, HER2 1+` needs semicolons. It is read by itself, and was blocked only because the unknown word after it could be its result.
 - For question 18, the response endpoint has no figures, and the page shows the other endpoints by class, also when regimens were chosen. It lists two classes with 10 and 20 patients.

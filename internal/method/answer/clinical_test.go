@@ -37,8 +37,8 @@ func runClinicalCases(t *testing.T, methodVersion int, tests []clinicalCase) {
 		return []profile.Biomarker{{Gene: text}}[:min(len(text), 1)]
 	}
 	for _, test := range tests {
-		// Platinum stands for any other therapy, also in GIST, whose regimen list lacks it.
-		therapies := require.Value(eligibility.ParseTherapies(strings.NewReader("platinum standard_in=GIST\ntaxane\n" + test.therapy + "\nanti_pd1")))
+		// The first two stand for any other therapies, also in the cancer types whose regimen lists lack them.
+		therapies := require.Value(eligibility.ParseTherapies(strings.NewReader("platinum standard_in=GIST\ntaxane standard_in=GIST,READ,PLMESO\n" + test.therapy + "\nanti_pd1")))
 		definition := definition.NewDefinition(therapies, vocabulary.BuiltinVocabulary(), "")
 		p := require.Value(definition.NormalizeProfile(profile.Profile{
 			CancerType: test.cancerType, Biomarkers: listFindings(test.biomarkers), Context: listFindings(test.context), PriorTherapies: strings.Fields(test.priorTherapy),
@@ -85,9 +85,11 @@ func TestBothMethodsApplyPredictorsAndTheOrderOfUse(t *testing.T) {
 func TestClassWithoutAListedRegimenIsNeverSuggested(t *testing.T) {
 	runClinicalCases(t, answer.MethodVersion4, []clinicalCase{
 		{"fluoropyrimidine", 60, "PLMESO", "", "", "", "", "fluoropyrimidine leads, but no listed regimen of this cancer type"},
-		{"fluoropyrimidine", 0, "PLMESO", "", "", "", "platinum", "No listed regimen of this cancer type has a drug of its class."},
-		{"fluoropyrimidine standard_in=PLMESO", 60, "PLMESO", "", "", "", "fluoropyrimidine", ""},
-		{"fluoropyrimidine", 60, "STAD", "", "", "", "fluoropyrimidine", "!listed regimen"},
+	})
+	runCasesWithBothMethods(t, []clinicalCase{
+		{"fluoropyrimidine", 20, "PLMESO", "", "", "", "platinum", "No listed regimen of this cancer type has a drug of its class."},
+		{"fluoropyrimidine standard_in=PLMESO", 20, "PLMESO", "", "", "", "fluoropyrimidine", ""},
+		{"fluoropyrimidine", 20, "STAD", "", "", "", "fluoropyrimidine", "!listed regimen"},
 	})
 }
 

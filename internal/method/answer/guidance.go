@@ -15,6 +15,8 @@ func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) d
 		case assessment.Standing == eligibility.StandingNegativePredictor:
 			g.Standings[therapy] = string(eligibility.StandingPrerequisiteNotMet)
 		// That standing has the effect of a requirement: nothing is suggested unless such a therapy is ranked.
+		case assessment.IsUnlisted: // this method has no objections
+			g.Standings[therapy] = string(eligibility.StandingOtherCancer)
 		case assessment.IsTargetPresumed, assessment.RequiredFor != "" && assessment.Standing.IsRankable():
 			g.Standings[therapy] = version3.StandingPresumedTarget
 		case assessment.IsMajoritySufficient:

@@ -17,7 +17,7 @@ type Standing string
 const (
 	StandingEligible           Standing = "eligible"             // needs no matched target in this tumor
 	StandingTargeted           Standing = "targeted"             // is given for a matched finding
-	StandingOffTarget          Standing = "off_target"           // needs a target that the profile does not match
+	StandingOffTarget          Standing = "off_target"           // needs a target that the profile does not match, or a listed regimen
 	StandingOtherVariant       Standing = "other_variant"        // its results come from variants that the patient lacks
 	StandingNegativePredictor  Standing = "negative_predictor"   // a finding or the histology predicts that it does not work
 	StandingOtherCancer        Standing = "other_cancer"         // treats other cancer types
@@ -53,6 +53,8 @@ type Assessment struct {
 	// IsMajoritySufficient is only set with StandingOffTarget. It allows a rank if most matching patients received
 	// the therapy, because that shows its listed use without the target.
 	IsMajoritySufficient bool
+	// IsUnlisted is only set with StandingOffTarget. It reports that the regimen list of the cancer type lacks a class of the therapy.
+	IsUnlisted bool
 	// IsTargetPresumed reports that UnstatedFinding is altered in most tumors of the cancer type.
 	// It is for method version 3, whose packets do not report the courses that the target rule excludes.
 	IsTargetPresumed bool
@@ -85,7 +87,7 @@ func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 		assessments[index] = assessRegimen(evaluations[index])
 	}
 	shareRequirements(assessments, evaluations)
-	setObjections(assessments, evaluations, subject)
+	setObjections(assessments, therapies, subject)
 	if !p.IsRegimenLevel() { // a regimen has no partner outside its own row
 		setContinuedPartners(assessments, evaluations, therapies)
 	}

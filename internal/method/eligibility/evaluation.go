@@ -12,7 +12,10 @@ import (
 
 // This file decides whether a component suits the patient. cohort.go decides whether the counted patients resemble the patient.
 
-const failedNote = "It has already failed for this patient."
+const (
+	failedNote   = "It has already failed for this patient."
+	unlistedNote = "No listed regimen of this cancer type has a drug of its class."
+)
 
 // evaluation is a component of therapy with only the uses that the patient's cancer type allows.
 type evaluation struct {
@@ -133,6 +136,9 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		}
 	default:
 		assessment = e.assessCohort()
+		if assessment.Standing.IsRankable() && e.isUnlisted() {
+			assessment = Assessment{Standing: StandingOffTarget, Note: unlistedNote, IsMajoritySufficient: true, IsUnlisted: true}
+		}
 		if required, isUnmet := e.findUnmetResult(available, false); isUnmet && assessment.Standing.IsRankable() {
 			assessment = describeUnmetResult(required)
 		} else {
@@ -143,9 +149,6 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		}
 		if exclusion, isExcluded := e.findExclusion(); isExcluded {
 			assessment.appendNote(fmt.Sprintf("Its results include %s, which is not for %s.", e.joinMemberNames(exclusion.covered), exclusion.Tumors))
-		}
-		if assessment.Standing.IsRankable() && e.isUnlisted() {
-			assessment.appendNote("No listed regimen of this cancer type has a drug of its class.")
 		}
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)

@@ -6,8 +6,8 @@ import (
 	"tolvera.example/oncopool/internal/method/drug"
 )
 
-// setObjections gives each therapy that can be ranked the cause of the first objection against it.
-func setObjections(assessments []Assessment, evaluations [][]evaluation, p *patient) {
+// setObjections gives each of therapies that can be ranked the cause of the first objection against it.
+func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 	for _, objection := range loadRules().Objections {
 		if !objection.objectsFor(p) {
 			continue
@@ -15,7 +15,8 @@ func setObjections(assessments []Assessment, evaluations [][]evaluation, p *pati
 		for index := range assessments {
 			assessment := &assessments[index]
 			canRank := assessment.Standing.IsRankable() || assessment.IsMajoritySufficient
-			if canRank && assessment.Objection == "" && objection.objectsTo(evaluations[index]) {
+			isCovered := (assessment.IsUnlisted || !objection.IsUnlisted) && objection.objectsTo(&therapies[index])
+			if canRank && assessment.Objection == "" && isCovered {
 				assessment.Objection = objection.Cause
 			}
 		}
@@ -37,12 +38,8 @@ func (r *rule) objectsFor(p *patient) bool {
 	return true
 }
 
-// objectsTo reports whether the objection r holds against the therapy of components. Without Drugs and IsUnlisted, it holds against every therapy.
-func (r *rule) objectsTo(components []evaluation) bool {
-	if r.IsUnlisted {
-		return slices.ContainsFunc(components, func(e evaluation) bool { return e.isUnlisted() })
-	}
-	t := components[0].therapy
+// objectsTo reports whether the objection r holds against t. Without Drugs, it holds against every therapy.
+func (r *rule) objectsTo(t *Therapy) bool {
 	isCovered := func(d drug.Drug) bool { return r.coversDrug(d) && (!r.NeedsOwnRow || !d.IsUnspecified()) }
 	return len(r.Drugs) == 0 || slices.ContainsFunc(t.listDrugs(), isCovered) && r.holdsInTherapy(t)
 }
