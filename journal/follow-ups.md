@@ -30,6 +30,10 @@ A return is seen in the presence that entries have anyway. On 70 coordinators wi
 The worker therefore asks when the catalog bounds say that the online sites could meet the coverage, and judges the new answer before it is saved.
 That reuses the method's own analysis of missing sites. A discarded attempt spends nothing that the later one would not, because a repeated packet is free.
 
+In a fault record at 400 sites, 5 of 7,987 follow-ups took 72 to 127 s from the return. Four lacked over 130 sites, and four ended with figures and no suggestion.
+By reading the code, one attempt had to hear every site of the gap, which 1% of paused sites make unlikely, and only a suggestion had a limit of 20 s.
+A site that an attempt has heard now no longer delays the save by being late, and any answer with figures has that limit. Two tests in virtual time fail without those changes.
+
 Listing every further answer in Recent was wrong: a board list with two paused sites filled it with rows that repeated the first answers. Only a changed one is listed.
 
 ## The rate

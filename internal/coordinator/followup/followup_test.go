@@ -143,6 +143,41 @@ func TestNoSiteIsAskedUntilTheCoverageCanBeMet(t *testing.T) {
 	})
 }
 
+// In a gap of many sites, no single attempt hears them all.
+func TestSiteThatHasReturnedIsNotAwaitedForBeingLate(t *testing.T) {
+	for absence, expectedState := range map[evidence.Reason]string{evidence.ReasonLate: client.FollowUpUnchanged, evidence.ReasonOffline: client.FollowUpPending} {
+		t.Run(absence.String(), func(t *testing.T) {
+			runNetwork(t, 1, func(_ *testing.T, n *network) {
+				const firstHolder, secondHolder = holderCount, holderCount + 1
+				n.runLocked(func() { n.sites[firstHolder].patientCount, n.sites[secondHolder].patientCount = 8, 8 })
+				n.setAbsence(evidence.ReasonNone, 0)
+				n.setAbsence(evidence.ReasonOffline, firstHolder, secondHolder)
+				n.submitQuery("q", true)
+				n.setAbsence(evidence.ReasonNone, firstHolder)
+				n.expectStateAfterAMinute("q", client.FollowUpPending)
+				n.setAbsence(absence, firstHolder)
+				n.setAbsence(evidence.ReasonNone, secondHolder)
+				n.expectStateAfterAMinute("q", expectedState)
+			})
+		})
+	}
+}
+
+func TestFiguresWithoutASuggestionWaitOnlyBrieflyForOtherSites(t *testing.T) {
+	runNetwork(t, 1, func(_ *testing.T, n *network) {
+		const smallHolder = holderCount
+		for index := range n.sites {
+			n.runLocked(func() { n.sites[index].isTied = true })
+		}
+		n.runLocked(func() { n.sites[smallHolder].patientCount = 48 })
+		n.setAbsence(evidence.ReasonOffline, smallHolder)
+		n.submitQuery("q", true)
+		n.setAbsence(evidence.ReasonNone, 0)
+		n.expectStateAfterAMinute("q", client.FollowUpUnchanged)
+		n.expectAttemptCount(2, 2)
+	})
+}
+
 func TestFollowUpWaitsForEverySiteThatCouldChangeTheResult(t *testing.T) {
 	for name, endWait := range map[string]func(*network){
 		"return":      func(n *network) { n.setAbsence(evidence.ReasonNone, 1) },

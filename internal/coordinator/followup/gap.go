@@ -30,6 +30,11 @@ type gap struct {
 	siteNames []string
 }
 
+func (g *gap) hasSite(siteName string) bool {
+	_, isFound := slices.BinarySearch(g.siteNames, siteName)
+	return isFound
+}
+
 // canReturn excludes a duplicate and a refusal for budget, which no return ends.
 func canReturn(site *evidence.SiteResult) bool {
 	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused
@@ -117,33 +122,35 @@ const (
 	verdictNoProgress verdict = iota
 	// verdictPartial means that some have returned, and that others could still change the result.
 	verdictPartial
-	// verdictSuggestion is verdictPartial, for a suggestion in place of an escalation that the gap caused.
-	verdictSuggestion
+	// verdictFigures is verdictPartial, for an answer with figures in place of an escalation that the gap caused.
+	verdictFigures
 	verdictComplete
 )
 
-// judgeCandidate also returns the sites whose return is a reason to ask again.
-func judgeCandidate(first gap, candidate *answer.Record) (_ verdict, awaitedSites []string) {
+// judgeCandidate also returns the sites whose return is a reason to ask again. returnedSites holds the sites of first that
+// an earlier attempt has heard. In a large gap some site is late in every attempt, which does not undo its return.
+func judgeCandidate(first gap, candidate *answer.Record, returnedSites map[string]bool) (_ verdict, awaitedSites []string) {
 	current := findGap(candidate)
 	if current.severity == severityEscalated {
 		return verdictNoProgress, current.siteNames
 	}
+	couldChangeResult := false
 	for index := range candidate.Inputs.Sites {
-		site := &candidate.Inputs.Sites[index]
-		if _, wasAbsent := slices.BinarySearch(first.siteNames, site.Name); wasAbsent && canReturn(site) {
+		if site := &candidate.Inputs.Sites[index]; first.hasSite(site.Name) && canReturn(site) {
 			awaitedSites = append(awaitedSites, site.Name)
+			isOnlyLate := returnedSites[site.Name] && (site.Reason == evidence.ReasonLate || site.Reason == evidence.ReasonShed)
+			couldChangeResult = couldChangeResult || current.hasSite(site.Name) && !isOnlyLate
 		}
 	}
-	couldChangeResult := func(siteName string) bool { return slices.Contains(current.siteNames, siteName) }
 	switch {
 	case len(awaitedSites) == len(first.siteNames):
 		return verdictNoProgress, awaitedSites
 	case current.severity != severityNone && !candidate.Decision.HasFigures():
 		return verdictPartial, current.siteNames
-	case !slices.ContainsFunc(awaitedSites, couldChangeResult):
+	case !couldChangeResult:
 		return verdictComplete, awaitedSites
-	case first.severity == severityEscalated && candidate.Decision.Status == document.StatusSuggestion:
-		return verdictSuggestion, awaitedSites
+	case first.severity == severityEscalated:
+		return verdictFigures, awaitedSites
 	}
 	return verdictPartial, awaitedSites
 }

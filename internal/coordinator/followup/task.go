@@ -19,8 +19,8 @@ const (
 	settlingTime = 2 * time.Second
 	// A site that looks available but is not heard is asked again after a quarter of the time for which that has lasted.
 	minRetryDelay, maxRetryDelay = 5 * time.Second, time.Hour
-	// suggestionDelay is how long verdictSuggestion waits for the remaining sites, as those of a region that is returning.
-	suggestionDelay = 20 * time.Second
+	// figuresDelay is how long verdictFigures waits for the remaining sites, as those of a region that is returning.
+	figuresDelay = 20 * time.Second
 	// finalPeriod is the end of Lifetime, in which verdictPartial is better than no answer.
 	finalPeriod    = 2 * time.Hour
 	attemptTimeout = 10 * time.Second
@@ -45,14 +45,16 @@ type task struct {
 	expiresAt time.Time
 	// awaitedSites are those that the last attempt lacked.
 	awaitedSites []string
-	attemptedAt  time.Time
+	// returnedSites is nil, or holds the sites of the first answer's gap that an attempt has heard.
+	returnedSites map[string]bool
+	attemptedAt   time.Time
 	// retryAt applies to an awaited site whose state has not changed since failingSince.
 	failingSince, retryAt time.Time
 	// forcedAt is zero, or when to ask again whatever the awaited sites do.
 	forcedAt time.Time
-	// suggestedAt is zero, or the time of the first verdictSuggestion.
-	suggestedAt time.Time
-	isFinished  bool
+	// figuresFoundAt is zero, or the time of the first verdictFigures.
+	figuresFoundAt time.Time
+	isFinished     bool
 }
 
 func (t *task) isLoaded() bool { return !t.expiresAt.IsZero() }
@@ -180,21 +182,33 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 	}, nil
 }
 
+func (t *task) recordReturns(first gap, candidate *answer.Record) {
+	if t.returnedSites == nil {
+		t.returnedSites = map[string]bool{}
+	}
+	for index := range candidate.Inputs.Sites {
+		if site := &candidate.Inputs.Sites[index]; site.IsHeard() && first.hasSite(site.Name) {
+			t.returnedSites[site.Name] = true
+		}
+	}
+}
+
 // acceptCandidate reports whether candidate is to be the follow-up, and otherwise notes what to wait for.
 func (t *task) acceptCandidate(first gap, candidate *answer.Record, remainingLifetime time.Duration) bool {
-	judged, awaitedSites := judgeCandidate(first, candidate)
+	judged, awaitedSites := judgeCandidate(first, candidate, t.returnedSites)
 	t.awaitedSites = awaitedSites
+	t.recordReturns(first, candidate)
 	delay := remainingLifetime - finalPeriod
 	switch judged {
 	case verdictNoProgress:
 		return false
 	case verdictComplete:
 		return true
-	case verdictSuggestion:
-		if t.suggestedAt.IsZero() {
-			t.suggestedAt = time.Now()
+	case verdictFigures:
+		if t.figuresFoundAt.IsZero() {
+			t.figuresFoundAt = time.Now()
 		}
-		delay = min(delay, suggestionDelay-time.Since(t.suggestedAt))
+		delay = min(delay, figuresDelay-time.Since(t.figuresFoundAt))
 	case verdictPartial:
 	}
 	t.forcedAt = time.Now().Add(delay)
