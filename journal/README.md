@@ -96,6 +96,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
 | [The field layout at network version 4](field-layout.md) | current |
 | [One failure detector](failure-detector.md) | current |
+| [Why queries wait while a region is down](outage-waits.md) | current |
 | [A running site that the store keeps from attaching](slow-attach.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |

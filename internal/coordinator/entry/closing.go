@@ -104,8 +104,8 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 			paths = q.summarizePaths(index, now)
 		}
 		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
-		// A site attaches only while the store is up.
-		if state == siteOffline && now >= storeReturnedAt+offlineDelay {
+		// A site attaches only while the store is up. One that returns during q is asked, but has had too little time to be shed.
+		if received.reason == evidence.ReasonOffline || state == siteOffline && now >= storeReturnedAt+offlineDelay {
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}

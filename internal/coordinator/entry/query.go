@@ -156,26 +156,31 @@ func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Durat
 
 func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent := &q.requests[requestIndex]
+	sent.relay.expectRounds(len(q.sites), now)
+	sent.sentAt = now
+	m.sendGather(sent.plan, &wire.Gather{
+		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.body,
+		// The final statuses then arrive just before the query's deadline.
+		Remaining: q.getDeadline() - now - sent.relay.getRoundTrip() - gather.RetransmissionGrace,
+	}, now)
+}
+
+// sendGather sets the Slot and Slack of request, and sends it after sent, unless the relay has that plan.
+func (m *Machine) sendGather(sent *plan, request *wire.Gather, now time.Duration) {
 	relay := sent.relay
-	relay.expectRounds(len(q.sites), now)
-	if previous := relay.plans[sent.slot]; previous != sent.plan {
-		relay.plans[sent.slot] = sent.plan
-		if previous == nil || !previous.hasSameContent(sent.plan) {
+	if previous := relay.plans[sent.slot]; previous != sent {
+		relay.plans[sent.slot] = sent
+		if previous == nil || !previous.hasSameContent(sent) {
 			wire.SendOrClose(relay.sender, wire.KindPlan, wire.Marshal(wire.Plan{
 				Slot: sent.slot, Targets: sent.targets, BoundTargets: sent.boundTargets, RosterSize: sent.rosterSize,
 			}))
 		}
 	}
-	sent.sentAt = now
 	if relay.unansweredSince == 0 {
 		relay.unansweredSince = now
 	}
-	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), &wire.Gather{
-		QueryID: q.id, RequestIndex: uint64(requestIndex), Slot: sent.slot, Mode: sent.mode, Tokens: q.tokens, Body: q.body,
-		// The final statuses then arrive just before the query's deadline.
-		Remaining: q.getDeadline() - now - relay.getRoundTrip() - gather.RetransmissionGrace,
-		Slack:     m.assignSlack(sent.plan),
-	}))
+	request.Slot, request.Slack = sent.slot, m.assignSlack(sent)
+	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), request))
 }
 
 func (m *Machine) startGather(q *Query) {

@@ -37,6 +37,8 @@ type plan struct {
 	boundIndexes []int
 	// rosterSize is wire.Plan.RosterSize.
 	rosterSize uint32
+	// hasTokens is routes.yieldsTokens when the routes were built.
+	hasTokens bool
 }
 
 func (p *plan) hasSameContent(other *plan) bool {
@@ -94,7 +96,7 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 		r.addStreams(relay, previous, now)
 	}
 	hasSameStreams := wasReachable && relay.isReachable() && slices.Equal(previous.Sites, relay.presence.Sites)
-	r.isStale = r.isStale || !hasSameStreams
+	r.isStale = r.isStale || !hasSameStreams || r.routes != nil && r.routes.hasOutdatedTokens(relay, now)
 }
 
 // findRelay returns the connection to the named coordinator, or nil.
@@ -183,26 +185,8 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	for _, added := range built.plans {
 		added.rosterSize = uint32(len(sites.Sites))
 	}
-	built.planBounds()
+	built.planBounds(now)
 	return built
-}
-
-// planBounds has a second-path relay of another region report each site's bound. Without it, a
-// query whose two requests to a region are both lost could not tell whether it needs that region.
-func (r *routes) planBounds() {
-	holders := map[string]*plan{}
-	for _, candidate := range r.plans {
-		for _, region := range candidate.relay.HeldRegions {
-			if candidate.slot == wire.SlotSecondPath && candidate.relay.Region != region && (holders[region] == nil || candidate.relay.Name > holders[region].relay.Name) {
-				holders[region] = candidate
-			}
-		}
-	}
-	for index, site := range r.roster.Sites {
-		if holder := holders[site.Region]; holder != nil {
-			holder.boundTargets, holder.boundIndexes = append(holder.boundTargets, newTarget(site)), append(holder.boundIndexes, index)
-		}
-	}
 }
 
 // addToPlans adds a site to the plan of relay and slot, which it appends if there is none.

@@ -248,6 +248,7 @@ func (d *detector) hasHomeStream(site *siteTracker, now time.Duration) bool {
 
 // updateSites updates every site, and makes those offline that are unresponsive together.
 func (m *Machine) updateSites(now time.Duration) {
+	m.probeSuspectRegions(now)
 	var unresponsive []*siteTracker
 	for _, site := range m.trackedSites {
 		// A site with a working stream can still be offline for stalePresenceTime, which an outage must not renew.

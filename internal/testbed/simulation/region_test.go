@@ -42,6 +42,10 @@ func (o *outage) scheduleSteps(hosts []*host, interval, duration time.Duration) 
 	}
 }
 
+func (o *outage) listAffectedCoordinators() []*coordinatorNode {
+	return slices.DeleteFunc(slices.Clone(o.coordinators), func(node *coordinatorNode) bool { return !slices.Contains(o.affectedHosts, node.host) })
+}
+
 var outageScenarios = map[string]func(*outage){
 	"region":      func(o *outage) { o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 0, 7*time.Second) },
 	"long outage": func(o *outage) { o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 0, 16*time.Second) },
@@ -97,10 +101,7 @@ func runOutage(t *testing.T, seed uint64, scenarioName string, kind outageKind) 
 		c.sendLoad(driver, *outageRate, 4*time.Second)
 		startedAt = c.now
 		outageScenarios[scenarioName](o)
-		avoided := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool {
-			return !slices.Contains(o.affectedHosts, node.host)
-		})
-		responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, avoided...)
+		responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, o.listAffectedCoordinators()...)
 		c.waitForResults(driver)
 	}))
 	checkOutageResponses(t, responses, startedAt)
@@ -172,6 +173,22 @@ func checkOutageLatency(t *testing.T, responses []*response) error {
 		return fmt.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)
 	}
 	return nil
+}
+
+// Only one entry has queries during the first 5.5 s of a silent outage. The others learn of it from the backup region.
+func TestIdleEntriesDetectAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	o := &outage{cluster: c, kind: findOutageKind("power loss")}
+	var responses []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		o.scheduleSteps(c.listRegionHosts(failedRegionIndex), 0, 10*time.Second)
+		c.sendLoad(driver, *outageRate, 5500*time.Millisecond, c.coordinators[1:]...)
+		responses = c.sendLoad(driver, *outageRate, time.Second, o.listAffectedCoordinators()...)
+		c.waitForResults(driver)
+	}))
+	require.NoError(t, checkOutageLatency(t, responses))
 }
 
 // An entry recovers from a silent store for 5 s, but not a site that has replied since.
