@@ -105,7 +105,8 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
 		// A site attaches only while the store is up. One that returns during q is asked, but has had too little time to be shed.
-		if received.reason == evidence.ReasonOffline || state == siteOffline && now >= storeReturnedAt+offlineDelay {
+		hasJustReturned := state == siteOnline && received.reason == evidence.ReasonOffline
+		if hasJustReturned || state == siteOffline && now >= storeReturnedAt+offlineDelay {
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}

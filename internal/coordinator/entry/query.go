@@ -158,10 +158,13 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent := &q.requests[requestIndex]
 	sent.relay.expectRounds(len(q.sites), now)
 	sent.sentAt = now
+	// The final statuses arrive just before the query's deadline.
+	remaining := q.getDeadline() - now - sent.relay.getRoundTrip() - gather.RetransmissionGrace
+	if q.hasSecondRequests { // The need for one can show at the deadline, and its reply then arrives in the status grace.
+		remaining = max(remaining, MinFirstRound)
+	}
 	m.sendGather(sent.plan, &wire.Gather{
-		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.body,
-		// The final statuses then arrive just before the query's deadline.
-		Remaining: q.getDeadline() - now - sent.relay.getRoundTrip() - gather.RetransmissionGrace,
+		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.body, Remaining: remaining,
 	}, now)
 }
 

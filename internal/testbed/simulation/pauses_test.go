@@ -130,7 +130,8 @@ func runPausedOutage(t *testing.T, kind outageKind, failedRegionIndexes ...int) 
 func TestOutageDelaysOnlyQueriesThatNeedAPausedSite(t *testing.T) {
 	for name, regionIndexes := range map[string][]int{"region": {failedRegionIndex}, "region and backup": {failedRegionIndex, failedRegionIndex + 1}} {
 		for _, kind := range outageKinds {
-			if len(regionIndexes) > 1 && kind.name != "pause" && *siteCount < referenceSiteCount {
+			// Two regions of the small network lack the coverage whatever a paused site does.
+			if len(regionIndexes) > 1 && *siteCount < referenceSiteCount {
 				continue
 			}
 			t.Run(name+"/"+kind.name, func(t *testing.T) {
