@@ -28,7 +28,7 @@ func TestPlotShowsAnswerFiguresAndTies(t *testing.T) {
 	replies.responders = []int32{15, 5, 4, 3, 6, 15}
 	c := startCoordinator(t, replies, definition.DefaultDefinition())
 	tumor := newLungProfile()
-	tumor.Biomarkers[0].Variant = "G719A" // no rule bars any of the six therapies
+	tumor.CancerType, tumor.Biomarkers[0].Variant = "CUP", "G719A" // no rule bars any of the six therapies
 	ranking := c.saveAnswer(tumor).Decision.Ranking
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
 	b.waitForText(".verdict", "are suggested as a set", "one of them is at least 95% likely", "no surer because", "Platinum", "EGFR inhibitor", "not proof of benefit")
