@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -59,6 +60,12 @@ func init() {
 			stageCount++
 			if stageCount > 1 {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
+			}
+		}
+		var wasPruning atomic.Bool
+		options.OnGuardRun = func(_ context.Context, isPruning bool) {
+			if wasPruning.Swap(isPruning) {
+				bar.Describe("building again, because the site has sent a new packet")
 			}
 		}
 		report, err := versions.Import(command.Context(), settings, definition, options)

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -33,6 +34,10 @@ func TestImportDropsOnlyReleasesThatAreProvenUnsent(t *testing.T) {
 			n.startSite()
 			n.importWithRequestBeforeHold(second, earlierKey)
 		}, 0},
+		"sent while the guard runs": {func(n *testNetwork) {
+			n.startSite()
+			n.importWithRequestDuringGuard(second, earlierKey)
+		}, 0},
 		"sent from a disk that is lost": {func(n *testNetwork) {
 			snapshot, s := n.takeSnapshot(), n.startSite()
 			n.expectPatientCount(earlierKey, 3)
@@ -56,6 +61,27 @@ func TestImportDropsOnlyReleasesThatAreProvenUnsent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// importWithRequestDuringGuard blocks the pruning run of the guard until the import cancels it.
+func (n *testNetwork) importWithRequestDuringGuard(cases, profileKey string) {
+	runs, imported := make(chan bool, 2), make(chan error, 1)
+	go func() {
+		_, err := n.tryImport(cases, versions.ImportOptions{OnGuardRun: func(ctx context.Context, isPruning bool) {
+			runs <- isPruning
+			if isPruning {
+				<-ctx.Done()
+			}
+		}})
+		imported <- err
+	}()
+	require.WaitUntil(n.t, testTimeout, "the guard runs", func() bool { return len(runs) == 1 })
+	if isPruning := <-runs; !isPruning {
+		n.t.Fatal("the first run of the guard does not prune the history")
+	}
+	n.expectPatientCount(profileKey, 3)
+	require.WaitUntil(n.t, testTimeout, "the import ends", func() bool { return len(imported) == 1 })
+	require.NoError(n.t, <-imported)
 }
 
 func TestImportHoldsAWithdrawnRecordUnderAnotherID(t *testing.T) {

@@ -157,6 +157,22 @@ func (d *Draft) TakePreviousPatients() iter.Seq2[uint64, []cohort.Course] {
 	return source.ListPatients()
 }
 
+// Summary holds the results of the methods of Version with the same names.
+type Summary struct {
+	Number                    uint64
+	PatientCount, CourseCount int
+	Changes                   cohort.Changes
+}
+
+// Summarize describes the result of BuildVersion without running the guard, which takes most of its time.
+func (d *Draft) Summarize() (*Summary, error) {
+	if err := d.stored.resolveTable(&d.input, d.previousTable, d.state); err != nil {
+		return nil, err
+	}
+	patientCount, courseCount := d.stored.Table.CountImported()
+	return &Summary{d.input.Number, patientCount, courseCount, d.stored.Changes}, nil
+}
+
 // BuildVersion is the second step of Build, with isUnsent as BuildInput.IsUnsent. It can be repeated, also after it has returned the cause of ctx.
 func (d *Draft) BuildVersion(ctx context.Context, isUnsent func(evidence.ReleaseID, uint64) bool) (*Version, error) {
 	input, stored := d.input, d.stored
@@ -261,8 +277,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
 // state.retired is that of input.Previous.
 func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState, successors map[uint32]uint32) (*Version, error) {
-	if state.isArchived {
-		return nil, ErrArchived
+	if err := stored.resolveTable(input, previousTable, state); err != nil {
+		return nil, err
 	}
 	earlier := newHistory(len(state.source.Pseudonyms))
 	var historyLoad sync.WaitGroup
@@ -272,24 +288,6 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 			stored.PrunedGeneration = uint16(len(stored.Numbers) - 1)
 		}
 		historyLoad.Go(func() { earlier.addVersion(ctx, input.Previous, state.retired, input.IsUnsent, successors) })
-	}
-	buildTable := cohort.Build
-	if input.IsFormat3 {
-		buildTable = cohort.BuildAsFormat3
-	} else if input.OmitsSections {
-		buildTable = cohort.BuildWithoutTraits
-	}
-	var err error
-	if stored.Table, stored.Changes, err = buildTable(state.source, input.Definition, input.Key, previousTable); err != nil {
-		return nil, err
-	}
-	if input.Reverted != nil {
-		stored.Table.RestoreGenerations(input.Reverted.stored.Table)
-	}
-	if input.IsFormat3 { // The repeated rebuild must list the same evidence version as the original file.
-		stored.ChangedGeneration = 0
-	} else if stored.ChangedGeneration = stored.Table.Generation; input.Previous != nil && stored.hasSameMatches(input.Previous.stored) {
-		stored.ChangedGeneration = input.Previous.stored.ChangedGeneration
 	}
 	version, err := newVersion(stored, input.Key)
 	if err != nil {
@@ -317,6 +315,33 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	state.retired = g.history.listRetired(g.getMoments)
 	version.loadBuildState = func(bool) (buildState, error) { return state, nil }
 	return version, nil
+}
+
+// resolveTable sets s.Table to the rows of state.source, with the fields that follow from it. It does nothing if that is done.
+func (s *storedVersion) resolveTable(input *BuildInput, previousTable *cohort.Table, state buildState) (err error) {
+	if state.isArchived {
+		return ErrArchived
+	} else if s.Table != nil {
+		return nil
+	}
+	buildTable := cohort.Build
+	if input.IsFormat3 {
+		buildTable = cohort.BuildAsFormat3
+	} else if input.OmitsSections {
+		buildTable = cohort.BuildWithoutTraits
+	}
+	if s.Table, s.Changes, err = buildTable(state.source, input.Definition, input.Key, previousTable); err != nil {
+		return err
+	}
+	if input.Reverted != nil {
+		s.Table.RestoreGenerations(input.Reverted.stored.Table)
+	}
+	if input.IsFormat3 { // The repeated rebuild must list the same evidence version as the original file.
+		s.ChangedGeneration = 0
+	} else if s.ChangedGeneration = s.Table.Generation; input.Previous != nil && s.hasSameMatches(input.Previous.stored) {
+		s.ChangedGeneration = input.Previous.stored.ChangedGeneration
+	}
+	return nil
 }
 
 func (s *storedVersion) hasSameMatches(other *storedVersion) bool {

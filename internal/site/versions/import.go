@@ -56,6 +56,9 @@ type ImportOptions struct {
 	ConfirmationFlags []string
 	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
 	OnStage func(name string)
+	// OnGuardRun, if set, is called by each run of the guard before it decides anything. The run that prunes the
+	// history comes first. If the site sends a new packet, Import cancels its ctx, and starts one that does not.
+	OnGuardRun func(ctx context.Context, isPruning bool)
 	// RegisterBounds, if set, runs if a site that has published a version did not register the one that was stored.
 	RegisterBounds func(context.Context) error
 	// ReadStoredSettings, if set, runs before the build unless a running site has read the settings.
@@ -184,10 +187,6 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	input.Courses, input.MergedIDs = export.Courses, export.MergedPatientIDs
 	input.DefinitionDependentRowCount, input.DependentTerms = export.DefinitionDependentRowCount, export.DependentTerms
 	input.Declarations = disclosure.Declarations{DeletedIDs: export.DeletedPatientIDs, UncountedIDs: export.UncountedPatientIDs, AreRemovalsConfirmed: options.ConfirmRemovals}
-	var sent *SentReleases
-	if statusErr == nil && status.Problem == "" && hasOneDefinition {
-		sent = readPrunableReleases(ctx, versions.cfg, previous)
-	}
 	networkVersion := config.GetNetworkVersion()
 	draft, err := runUntilCancelled(ctx, func() (*disclosure.Draft, error) { return disclosure.NewDraft(input) })
 	if err != nil {
@@ -199,16 +198,12 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	respelledIndex, refreshErr := draft.FindRespelledID(input.Courses), versions.checkRefresh(&head, export.ColumnUsage, &input, draft, options, report)
 	input.Courses, export.Courses = nil, nil
 	defer lowerGCPercent()()
-	version, err := runGuard(ctx, draft, sent)
-	if errors.Is(err, errNewRelease) {
-		sent = nil
-		version, err = runGuard(ctx, draft, nil)
-	}
+	summary, err := runUntilCancelled(ctx, draft.Summarize)
 	if err != nil {
 		return nil, err
 	}
-	report.EvidenceVersion, report.PatientCount, report.CourseCount = version.Number(), version.PatientCount(), version.CourseCount()
-	report.WithdrawnCount, report.Changes = export.PatientCount-version.PatientCount(), version.Changes()
+	report.EvidenceVersion, report.PatientCount, report.CourseCount = summary.Number, summary.PatientCount, summary.CourseCount
+	report.WithdrawnCount, report.Changes = export.PatientCount-summary.PatientCount, summary.Changes
 	if respelledIndex >= 0 && !options.ConfirmRekeyedIDs {
 		return report, fmt.Errorf("%w: the id of course %d differs from a withdrawn or removed one only in leading zeros or letter case, as after saving in a spreadsheet. "+
 			"Export with the earlier ids, or pass --confirm-rekeyed-ids if it is another patient", ErrRekeyedIDs, respelledIndex+1)
@@ -231,6 +226,18 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if err := errors.Join(changesErr, refreshErr); err != nil || options.IsDryRun {
 		return report, err
 	}
+	var sent *SentReleases
+	if statusErr == nil && status.Problem == "" && hasOneDefinition {
+		sent = readPrunableReleases(ctx, versions.cfg, previous)
+	}
+	version, err := runGuard(ctx, draft, sent, options.OnGuardRun)
+	if errors.Is(err, errNewRelease) {
+		sent = nil
+		version, err = runGuard(ctx, draft, nil, options.OnGuardRun)
+	}
+	if err != nil {
+		return nil, err
+	}
 	name := newImportName(version.Number())
 	var hold io.Closer
 	if sent != nil {
@@ -240,7 +247,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		if hold != nil {
 			defer hold.Close()
 			head.Pruned = name
-		} else if version, err = runGuard(ctx, draft, nil); err != nil {
+		} else if version, err = runGuard(ctx, draft, nil, options.OnGuardRun); err != nil {
 			return nil, err
 		} else { // The site may have preloaded the pruned version under the first name.
 			name = newImportName(name.Number)
@@ -311,7 +318,7 @@ func runUntilCancelled[Result any](ctx context.Context, build func() (*Result, e
 
 // runGuard builds the version of draft. Unless sent is nil, it drops the other releases from the guard's history. The site keeps
 // sending new packets meanwhile, so that version is valid only if HoldReleases then succeeds. It returns errNewRelease as soon as that cannot.
-func runGuard(ctx context.Context, draft *disclosure.Draft, sent *SentReleases) (*disclosure.Version, error) {
+func runGuard(ctx context.Context, draft *disclosure.Draft, sent *SentReleases, onRun func(ctx context.Context, isPruning bool)) (*disclosure.Version, error) {
 	buildCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var isUnsent func(evidence.ReleaseID, uint64) bool
@@ -319,7 +326,12 @@ func runGuard(ctx context.Context, draft *disclosure.Draft, sent *SentReleases) 
 		isUnsent = sent.IsUnsent
 		go func() { cancel(sent.waitForNewRelease(buildCtx)) }()
 	}
-	return runUntilCancelled(ctx, func() (*disclosure.Version, error) { return draft.BuildVersion(buildCtx, isUnsent) })
+	return runUntilCancelled(ctx, func() (*disclosure.Version, error) {
+		if onRun != nil {
+			onRun(buildCtx, sent != nil)
+		}
+		return draft.BuildVersion(buildCtx, isUnsent)
+	})
 }
 
 // readPrunableReleases returns nil unless the running site can prove which packets of previous it has sent.
