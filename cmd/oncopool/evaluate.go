@@ -47,7 +47,7 @@ func init() {
 	flags.IntSliceVar(&lifetime.SiteSizes, "site-sizes", defaults.SiteSizes, "patients at each site of the lifetime study; 0 for none")
 	flags.IntSliceVar(&lifetime.DenseSiteSizes, "dense-site-sizes", defaults.DenseSiteSizes, "the same for sites with a dense panel")
 	flags.IntSliceVar(&lifetime.CrashingSiteSizes, "crashing-site-sizes", defaults.CrashingSiteSizes, "the same for sites that crash once a year")
-	flags.IntVar(&lifetime.GatherCount, "monthly-gathers", defaults.GatherCount, "the lifetime study's gathers a month for each of new, earlier and repeated profiles; 0 for none")
+	flags.IntVar(&lifetime.SampleInterval, "sample-interval", defaults.SampleInterval, "the lifetime study asks the whole network for one in this many profiles, and for all frequent ones; 0 for none")
 	flags.StringVar(&lifetime.HistoryDirectory, "site-results", "", "`directory` that keeps each site's result of the lifetime study for later runs; empty it after a change of the code")
 	flags.StringVar(&referenceDirectory, "reference", "", "`directory` with reference.csv and real data sets to compare with")
 	flags.StringVar(&documentDirectory, "write-documents", "", "instead of the studies, write 1,000 varied answers of each method version with their packets to `directory`")

@@ -64,7 +64,7 @@ func TestSiteKeepsAReserveForRareProfiles(t *testing.T) {
 		// expectedRetry is that of the next packet, which the site withholds from a common profile.
 		expectedRetry evidence.Retry
 	}{
-		{commonDemand, 170, evidence.RetryIfDecisive},
+		{commonDemand, 150, evidence.RetryIfDecisive},
 		{withholding.Demand{IsCommon: true, IsRepeated: true}, 190, evidence.RetryIfRare},
 		{withholding.Demand{}, 200, evidence.RetryNever},
 	} {

@@ -54,11 +54,7 @@ func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 	if bound := reply.GetUnsentBound(); bound > 0 {
 		site.bound, site.boundKind = reply.Packet.PatientCount+bound, wire.ItemBound
 	}
-	if isDemanded {
-		reply.Retry = evidence.RetryNever
-	} else if reply.IsOutdated() {
-		reply.Retry = withholding.OutdatedRetry
-	}
+	withholding.Demand{IsCommon: q.Demand.IsCommon, IsRepeated: site.firstRequestIndex > 0}.SetRetry(reply)
 	return nil
 }
 

@@ -133,7 +133,7 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 		}
 		reply.State, reply.Reason = Refused, Reason(reason)
 		if reply.Reason == ReasonBudgetExhausted && reader.Len() > 0 {
-			reply.Retry = min(readRetry(&reader), RetryIfRare)
+			reply.Retry = min(readRetry(&reader), RetryIfDecisive)
 		}
 	case uint64(Included):
 		if count := reader.ReadUint(); count != uint64(therapyCount) {

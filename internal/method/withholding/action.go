@@ -4,9 +4,11 @@ import "tolvera.example/oncopool/internal/method/evidence"
 
 // The shares of its limit up to which a site pays for a profile that is not rare. What lies above the last is the reserve for rare profiles.
 const (
-	// Beyond NearLimitPercent it pays for a packet that it could withhold only if a second request shows that to be decisive.
-	NearLimitPercent = 85
-	// maxCommonPercent applies to those and to the larger packets, which cost 1 or 2 points and whose refusal would lower the site coverage.
+	// Beyond NearLimitPercent a first request gets a replay or a bound, where one can stand for the packet.
+	NearLimitPercent = 75
+	// Beyond maxFirstRequestPercent it gets a refusal where none can, although such a packet costs only 1 or 2 points.
+	maxFirstRequestPercent = 90
+	// The points up to maxCommonPercent are for the packets that a second request shows to be decisive. See journal/near-limit.md.
 	maxCommonPercent = 95
 )
 
@@ -45,7 +47,7 @@ func (s *Site) isSmall() bool { return s.PatientCount <= evidence.MaxWithheldBou
 
 func (s *Site) getRetry() evidence.Retry {
 	switch {
-	case s.isWithin(NearLimitPercent), !s.isSmall() && s.isWithin(maxCommonPercent):
+	case s.isWithin(NearLimitPercent):
 		return evidence.RetryAlways
 	case s.isWithin(maxCommonPercent):
 		return evidence.RetryIfDecisive
@@ -81,6 +83,8 @@ func (d Demand) ChooseAction(site *Site) (Action, evidence.Reply) {
 		return ActionReplay, evidence.Reply{}
 	case site.isSmall() && d.IsCommon && !d.IsRepeated:
 		return ActionWithhold, evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: bound, Retry: retry}
+	case site.isWithin(maxFirstRequestPercent):
+		return ActionSend, evidence.Reply{}
 	}
-	return ActionRefuse, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: min(retry, evidence.RetryIfRare)}
+	return ActionRefuse, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: retry}
 }

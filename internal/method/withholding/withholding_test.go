@@ -77,7 +77,10 @@ func TestChooseAction(t *testing.T) {
 		{"possibly rare profile near the limit", Demand{IsCommon: true}, 3, 2048, 4, 10 * NearLimitPercent, false, ActionWithhold, evidence.RetryIfDecisive},
 		{"replay near the limit", common, 6, 1 << 17, 64, 10 * NearLimitPercent, true, ActionReplay, 0},
 		{"second request near the limit", repeated, 3, 2048, 4, 10 * NearLimitPercent, false, ActionSend, 0},
-		{"large packet near the limit", common, 11, 2048, 16, 10 * NearLimitPercent, true, ActionSend, 0},
+		{"large packet near the limit", common, 11, 2048, 16, 10 * NearLimitPercent, false, ActionSend, 0},
+		{"successor of a large packet near the limit", common, 14, 2048, 16, 10 * NearLimitPercent, true, ActionReplay, 0},
+		{"large packet beyond first requests", common, 11, 2048, 16, 10 * maxFirstRequestPercent, false, ActionRefuse, evidence.RetryIfDecisive},
+		{"second request beyond first requests", repeated, 14, 2048, 16, 10 * maxFirstRequestPercent, true, ActionSend, 0},
 		{"small packet at the reserve", common, 3, 2048, 4, 10 * maxCommonPercent, false, ActionWithhold, evidence.RetryIfRare},
 		{"second request at the reserve", repeated, 3, 2048, 4, 10 * maxCommonPercent, false, ActionRefuse, evidence.RetryIfRare},
 		{"large packet at the reserve", common, 11, 2048, 16, 10 * maxCommonPercent, false, ActionRefuse, evidence.RetryIfRare},
@@ -114,9 +117,13 @@ func newOutdated(count int, unsentBound int32, retry evidence.Retry) []evidence.
 	return slices.Repeat([]evidence.SiteResult{{Reply: reply}}, count)
 }
 
+func newRefused(count int, retry evidence.Retry) []evidence.SiteResult {
+	return slices.Repeat([]evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: retry}, Bound: 12}}, count)
+}
+
 func TestReview(t *testing.T) {
 	common, payable := newIncluded(100, 20), newWithheld(10, 8, evidence.RetryAlways)
-	reserved := []evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: evidence.RetryIfRare}, Bound: 12}}
+	reserved, large := newRefused(1, evidence.RetryIfRare), newIncluded(70, 200)
 	abstaining := slices.Repeat([]evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Abstained}}}, 300)
 	for _, test := range []struct {
 		name                       string
@@ -142,6 +149,11 @@ func TestReview(t *testing.T) {
 		{name: "outdated, decisive for the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, OutdatedRetry), {{Bound: 160}}}, requestCount: 3},
 		{name: "outdated, beside too many withheld", sites: [][]evidence.SiteResult{common, newOutdated(2, 9, OutdatedRetry), newWithheld(14, 8, evidence.RetryIfRare)}, refusalCount: 2},
 		{name: "outdated, rare", sites: [][]evidence.SiteResult{newOutdated(2, 9, OutdatedRetry), newOutdated(1, 9, evidence.RetryNever)}, isRare: true, requestCount: 2},
+		{name: "refusals within both coverages", sites: [][]evidence.SiteResult{large, newRefused(17, evidence.RetryIfDecisive)}},
+		{name: "refusals decisive for the site coverage", sites: [][]evidence.SiteResult{large, payable, newRefused(30, evidence.RetryIfDecisive)}, requestCount: 8},
+		{name: "refusals decisive for the evidence coverage", sites: [][]evidence.SiteResult{common, newRefused(22, evidence.RetryIfDecisive)}, requestCount: 4},
+		{name: "a refused packet is asked for before smaller ones", sites: [][]evidence.SiteResult{common, newWithheld(10, 4, evidence.RetryIfDecisive), newRefused(2, evidence.RetryIfDecisive), {{Bound: 178}}}, requestCount: 2},
+		{name: "site coverage out of reach", sites: [][]evidence.SiteResult{common, payable, newRefused(2, evidence.RetryIfDecisive), make([]evidence.SiteResult, 40), {{Bound: 160}}}},
 		{name: "few holders", sites: [][]evidence.SiteResult{newIncluded(5, 900), payable, abstaining}, isRare: true, requestCount: 10},
 	} {
 		revision := Review(slices.Concat(test.sites...), test.isChangeLikely)

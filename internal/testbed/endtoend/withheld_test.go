@@ -96,6 +96,15 @@ func TestSmallSiteWithholdsOnlyWhatTheQueryDoesNotNeed(t *testing.T) {
 		t.Errorf("the exhausted site gives the common profile the answer %+v", exhausted)
 	}
 
+	// With 15 of 16 points it refuses a packet that is too large to withhold, and pays when the site coverage depends on it.
+	s.WriteFile("next.csv", formatStagedCases("small", 9, 4, 12))
+	s.Run("site import next.csv" + siteFlag)
+	s.Run("site budget --limit 16" + siteFlag)
+	previousCount := sumMetric("coordinator", secondRoundMetric)
+	if decisive := c.Submit(profile.Profile{CancerType: "COAD"}); len(decisive.Included) != 4 || sumMetric("coordinator", secondRoundMetric) != previousCount+1 {
+		t.Errorf("the answer is %+v, expected all sites after one second round trip", decisive)
+	}
+
 	// A packet that an import leaves unchanged is sent, and attested, under the new evidence version.
 	center := " --config " + c.FindNode("center-0").ConfigFile
 	s.WriteFile("next.csv", formatStagedCases("center-0", 40, 2100, 510))

@@ -16,16 +16,17 @@ type LifetimeOptions struct {
 	// The lists hold the first export's patient count of each simulated site: with an ordinary
 	// panel, with a dense one, and with an ordinary one and a gap in the audit log each year. A 0 is ignored.
 	SiteSizes, DenseSiteSizes, CrashingSiteSizes []int
-	// GatherCount is the number of the whole network's gathers in each month, for each recurrence. With 0 the study has only the single sites.
-	GatherCount int
+	// The whole network's gathers follow one in SampleInterval of the profiles that are asked once in their first month,
+	// and more of the others. With 0 the study has only the single sites.
+	SampleInterval int
 	// HistoryDirectory, if set, keeps the result of each site. The study simulates only the sites that it lacks.
 	HistoryDirectory string
 }
 
-// DefaultLifetimeOptions takes about four CPU-hours, mostly for the largest site and the larger dense one.
+// DefaultLifetimeOptions takes about five CPU-hours.
 var DefaultLifetimeOptions = LifetimeOptions{
-	MonthCount: 60, DailyQuestionCount: 25_000, GatherCount: 2_000,
-	SiteSizes: []int{2_000, 6_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 20_000}, CrashingSiteSizes: []int{20_000},
+	MonthCount: 60, DailyQuestionCount: 25_000, SampleInterval: 100,
+	SiteSizes: []int{2_000, 6_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 6_000, 20_000, 60_000}, CrashingSiteSizes: []int{20_000},
 }
 
 // The targets of the lifetime study, in percent.
@@ -57,8 +58,8 @@ func (o *LifetimeOptions) validate() error {
 		return fmt.Errorf("month count %d is outside 1 to %d", o.MonthCount, synth.MaxMonth)
 	case o.DailyQuestionCount < 1 || o.DailyQuestionCount > maxCount:
 		return fmt.Errorf("daily question count %d is outside 1 to %d", o.DailyQuestionCount, maxCount)
-	case o.GatherCount < 0 || o.GatherCount > maxCount:
-		return fmt.Errorf("gather count %d is outside 0 to %d", o.GatherCount, maxCount)
+	case o.SampleInterval < 0 || o.SampleInterval > maxCount:
+		return fmt.Errorf("sample interval %d is outside 0 to %d", o.SampleInterval, maxCount)
 	case len(o.listSiteKinds(false))+len(o.listSiteKinds(true)) == 0:
 		return errors.New("every site size is 0")
 	}
@@ -72,8 +73,9 @@ type panelStudy struct {
 	hasDensePanel bool
 	reference     *referenceCohort
 	histories     []*siteHistory
-	// answers is indexed by month.
-	answers []answerMonth
+	// Both are indexed by month. spentPercents holds the results of agingNetwork.listSpentPercents.
+	answers       []answerMonth
+	spentPercents [][]float64
 }
 
 func runLifetimeStudy(outcomes *model, options *Options, report *Report) error {
@@ -107,11 +109,11 @@ func (s *panelStudy) runPanel(outcomes *model) (err error) {
 	if err := s.collectHistories(kinds); err != nil {
 		return err
 	}
-	if histories := s.listUninterrupted(); len(histories) > 0 && s.Lifetime.GatherCount > 0 {
-		traffic := s.newTraffic()
+	if histories := s.listUninterrupted(); len(histories) > 0 && s.Lifetime.SampleInterval > 0 {
+		traffic, network := s.newTraffic(), newAgingNetwork(s.network.Sites, histories, outcomes, s.Seed, s.Lifetime.SampleInterval)
 		for month := range s.Lifetime.MonthCount {
-			answers := newAgedNetwork(s.network.Sites, histories, outcomes, s.Seed, month).measureAnswers(traffic.drawMonth(month), s.Lifetime.GatherCount)
-			s.answers = append(s.answers, answers)
+			answers := network.runMonth(month, traffic.drawMonth(month))
+			s.answers, s.spentPercents = append(s.answers, answers), append(s.spentPercents, network.listSpentPercents())
 			s.reportProgress(month, fmt.Sprintf("%s: %.3f%% of the queries escalate for budget", s.formatName(), 100*answers[eventBudgetEscalation]))
 		}
 	}
@@ -125,16 +127,18 @@ func (s *panelStudy) formatName() string {
 	return "ordinary panels"
 }
 
-// listUninterrupted returns the histories that stand for the network's sites.
+// listUninterrupted returns the histories that stand for the network's sites, in ascending order of size.
 func (s *panelStudy) listUninterrupted() []*siteHistory {
-	return slices.DeleteFunc(slices.Clone(s.histories), func(history *siteHistory) bool { return history.HasYearlyGap })
+	histories := slices.DeleteFunc(slices.Clone(s.histories), func(history *siteHistory) bool { return history.HasYearlyGap })
+	slices.SortFunc(histories, func(a, b *siteHistory) int { return a.PatientCount - b.PatientCount })
+	return histories
 }
 
 // newTraffic returns the same months on every call.
 func (s *panelStudy) newTraffic() *lifetimeTraffic {
 	return &lifetimeTraffic{
 		seed: s.Seed, monthlyQuestionCount: s.Lifetime.DailyQuestionCount * daysPerYear / monthsPerYear,
-		hasDensePanel: s.hasDensePanel, reference: s.reference, recurring: map[string]*[profile.EndpointCount]matchEstimate{},
+		hasDensePanel: s.hasDensePanel, reference: s.reference, recurring: map[string]*[profile.EndpointCount]profileState{},
 	}
 }
 

@@ -5,147 +5,224 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
-	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/withholding"
-	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
-// minSharedPatientCount is the number of matches from which the queries of one month and prevalence share their
-// drawn outcomes. Drawing those takes longer than a gather.
-const minSharedPatientCount = 20_000
+// outcomeIntervalFactor times as many queries as LifetimeOptions.SampleInterval have one gather with outcomes, which takes far longer.
+const outcomeIntervalFactor = 50
 
 // The events of one query.
 const (
 	eventSecondRound = iota
 	eventRefusal
+	eventRareRefusal
 	eventBudgetEscalation
+	// The gathers with outcomes are too few to compare months. Their first two events are set only if the gather without outcomes lacks them.
+	eventFurtherSecondRound
+	eventFurtherEscalation
 	// eventOutsideLeader is set if both the answer and that of all packets are suggestions, and the leader of the latter is outside the former's set.
 	eventOutsideLeader
-	eventSuggestion
 	eventCount
 )
 
 // answerMonth holds the share of a month's queries that have each event.
 type answerMonth [eventCount]float64
 
-func (m *answerMonth) computeOutsideLeaderPercent() float64 {
-	return 100 * m[eventOutsideLeader] / m[eventSuggestion]
-}
-
-// agedNetwork is the whole network in one month. Each site has the points of the simulated site of the nearest size at the
-// end of that month, and has paid for a packet with the probability that this site found for its packetClass.
-// It never has an earlier packet to replay. Matches are Poisson, and outcomes come from a model.
-type agedNetwork struct {
-	*withholdingNetwork
-	outcomes *model
-	seed     uint64
-	month    int
-	// siteMonths follows sites.
-	siteMonths []*siteMonth
-	// sharedQueries holds a func() *query for each networkMatches with minSharedPatientCount.
-	sharedQueries sync.Map
-	patientCount  int
-}
-
-func newAgedNetwork(sites []synth.Site, histories []*siteHistory, outcomes *model, seed uint64, month int) *agedNetwork {
-	n, grown := &agedNetwork{outcomes: outcomes, seed: seed, month: month}, slices.Clone(sites)
-	for index, site := range sites {
-		grown[index].CaseCount = int(computeGrownSize(site.CaseCount, month))
-		n.siteMonths, n.patientCount = append(n.siteMonths, &findNearestHistory(histories, site.CaseCount).Months[month]), n.patientCount+grown[index].CaseCount
+func (m *answerMonth) addEvents(events [eventCount]bool, weight float64) {
+	for event, hasOccurred := range events {
+		if hasOccurred {
+			m[event] += weight
+		}
 	}
-	n.withholdingNetwork = newWithholdingNetwork(&workload{sites: grown, therapies: therapies})
-	return n
 }
 
-// measureAnswers runs sampleCount gathers for each recurrence, and weights them by its share of queries.
-func (n *agedNetwork) measureAnswers(queries []monthlyQuery, sampleCount int) (result answerMonth) {
+// agingNetwork runs the gathers of all sites for a sample of the profiles, month after month. Each payment is charged
+// as often as its profile stands for others, so the sites' budgets follow from the requests that they really get.
+type agingNetwork struct {
+	sites     []synth.Site
+	histories []*siteHistory
+	outcomes  *model
+	// sampleInterval is LifetimeOptions.SampleInterval.
+	sampleInterval int
+	random         *rand.Rand
+	// budgets follows sites. See sitesPerBudget.
+	budgets []*sharedBudget
+	// counted is the buffer of askProfile.
+	counted *query
+
+	// The remaining fields are those of the current month.
+	month int
+	// withOutcomes and withoutOutcomes differ in that the latter has no therapies, so it decides only the coverage.
+	withOutcomes, withoutOutcomes *withholdingNetwork
+	// paidShares follows sites, and holds the results of interpolatePaidShares.
+	paidShares []paidShares
+	result     answerMonth
+}
+
+// newAgingNetwork takes histories in ascending order of size.
+func newAgingNetwork(sites []synth.Site, histories []*siteHistory, outcomes *model, seed uint64, sampleInterval int) *agingNetwork {
+	return &agingNetwork{
+		sites: sites, histories: histories, outcomes: outcomes, sampleInterval: sampleInterval,
+		random: newRandom(seed, "answers"), budgets: newSharedBudgets(sites),
+		counted: &query{profile: stratifiedProfile, replies: make([]evidence.Reply, len(sites)), coarseBounds: make([]int32, len(sites))},
+	}
+}
+
+// runMonth must get the months in order.
+func (n *agingNetwork) runMonth(month int, queries []monthlyQuery) answerMonth {
+	n.startMonth(month)
 	totalCount := 0
 	for index := range queries {
-		totalCount += queries[index].count
-	}
-	for r := range recurrenceCount {
-		counts := make([]float64, len(queries))
-		for index := range queries {
-			counts[index] = float64(queries[index].countRequests(r))
+		q := &queries[index]
+		totalCount += q.count
+		if q.isNew {
+			q.state.sample = n.drawSample(q)
 		}
-		cumulativeCounts := accumulate(counts)
-		weight := cumulativeCounts[len(queries)-1] / float64(totalCount*sampleCount)
-		if weight == 0 {
-			continue
-		}
-		for _, events := range mapInParallel(sampleCount, func(index int) [eventCount]bool {
-			random := newRandom(n.seed, "answers", n.month, r, index)
-			return n.askQuery(&queries[drawIndex(cumulativeCounts, random)], r, random)
-		}) {
-			for event, hasOccurred := range events {
-				if hasOccurred {
-					result[event] += weight
-				}
-			}
+		if q.state.sample != nil {
+			n.askProfile(q.state.sample, q.count)
 		}
 	}
-	return result
+	for event := range n.result {
+		n.result[event] /= float64(totalCount)
+	}
+	return n.result
 }
 
-// askQuery compares the answer to asked with that of all packets, with the same sites offline.
-func (n *agedNetwork) askQuery(asked *monthlyQuery, r recurrence, random *rand.Rand) (events [eventCount]bool) {
-	matches, faults := asked.getNetworkMatches(), make([]fault, len(n.sites))
-	q := n.getQuery(matches, random)
-	setRandomFaults(faults, offline, offlineProbability, random)
-	result := n.runGather(q, n.drawDemand(q, withholding.CountFilters(&asked.profile), random), faults, n.drawBudgets(q, r, matches, random))
-	leading := result.decision.ListLeadingSet()
-	events[eventSecondRound], events[eventSuggestion] = result.hasSecondRound, result.decision.Status == answer.StatusSuggestion
-	events[eventRefusal] = slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Refused })
-	events[eventBudgetEscalation] = slices.Contains(result.decision.Reasons, document.ReasonBudgetExhausted)
-	lacksPacket := events[eventRefusal] || slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.IsWithheld() })
-	if lacksPacket && len(leading) > 0 {
-		expected := n.runGather(q, withholding.Demand{}, faults, nil).decision.ListLeadingSet()
+func (n *agingNetwork) startMonth(month int) {
+	grown := slices.Clone(n.sites)
+	n.month, n.result, n.paidShares = month, answerMonth{}, n.paidShares[:0]
+	for _, budget := range n.budgets {
+		budget.limit = 0
+	}
+	for index, site := range n.sites {
+		grown[index].CaseCount = int(computeGrownSize(site.CaseCount, month))
+		n.budgets[index].limit += computeDefaultLimit(grown[index].CaseCount)
+		n.paidShares = append(n.paidShares, interpolatePaidShares(n.histories, site.CaseCount, month))
+	}
+	n.withOutcomes, n.withoutOutcomes = newWithholdingNetwork(&workload{sites: grown, therapies: therapies}), newWithholdingNetwork(&workload{sites: grown})
+}
+
+// drawSample selects a new profile with a probability in proportion to its requests, and otherwise returns nil.
+func (n *agingNetwork) drawSample(q *monthlyQuery) *sampledProfile {
+	weight := max(float64(n.sampleInterval)/float64(q.count), 1)
+	if n.random.Float64()*weight >= 1 || q.getNetworkMatches().share == 0 {
+		return nil
+	}
+	return &sampledProfile{
+		weight: weight, matches: q.getNetworkMatches(), filterCount: withholding.CountFilters(&q.profile),
+		floor: int32(q.profile.GetMinFloor()), holdings: make([]holding, len(n.sites)),
+	}
+}
+
+// askProfile runs the requests 1, 2, 3, 5, 9 and so on of a month. Each stands for those up to the next one.
+func (n *agingNetwork) askProfile(p *sampledProfile, requestCount int) {
+	q := n.counted
+	p.advanceToMonth(n.month, n.sites, n.paidShares, n.random, q)
+	for doneCount := 0; doneCount < requestCount && slices.ContainsFunc(p.holdings, holding.needsPayment); doneCount += max(doneCount, 1) {
+		weight := p.weight * float64(min(max(doneCount, 1), requestCount-doneCount))
+		demand, faults := n.withoutOutcomes.drawDemand(q, p.filterCount, n.random), make([]fault, len(n.sites))
+		setRandomFaults(faults, offline, offlineProbability, n.random)
+		// The gather with outcomes comes first, because the other one pays.
+		var withOutcomes [eventCount]bool
+		outcomeWeight := max(weight, float64(outcomeIntervalFactor*n.sampleInterval))
+		if n.random.Float64()*outcomeWeight < weight {
+			withOutcomes = n.askWithOutcomes(p, q, demand, faults)
+		}
+		events := listEvents(q, n.withoutOutcomes.runGather(q, demand, faults, n.newReplyChooser(p, q, true)))
+		n.result.addEvents(events, weight)
+		n.result.addEvents([eventCount]bool{
+			eventFurtherSecondRound: withOutcomes[eventSecondRound] && !events[eventSecondRound],
+			eventFurtherEscalation:  withOutcomes[eventBudgetEscalation] && !events[eventBudgetEscalation],
+			eventOutsideLeader:      withOutcomes[eventOutsideLeader],
+		}, outcomeWeight)
+	}
+}
+
+// listSpentPercents returns the share of its limit that the site nearest in size to each of n.histories has spent.
+func (n *agingNetwork) listSpentPercents() (percents []float64) {
+	for _, history := range n.histories {
+		nearest := slices.MinFunc(n.sites, func(a, b synth.Site) int {
+			return cmp.Compare(computeSizeDistance(a.CaseCount, history.PatientCount), computeSizeDistance(b.CaseCount, history.PatientCount))
+		})
+		budget := n.budgets[slices.IndexFunc(n.sites, func(site synth.Site) bool { return site.Name == nearest.Name })]
+		percents = append(percents, 100*budget.spent/float64(budget.limit))
+	}
+	return percents
+}
+
+func computeSizeDistance(patientCount, otherCount int) float64 {
+	return math.Abs(math.Log(float64(patientCount) / float64(otherCount)))
+}
+
+// askWithOutcomes runs a gather that charges nothing, and compares its answer with that of all packets.
+func (n *agingNetwork) askWithOutcomes(p *sampledProfile, counted *query, demand withholding.Demand, faults []fault) [eventCount]bool {
+	patientCounts := make([]int, len(n.sites))
+	for index := range patientCounts {
+		patientCounts[index] = int(counted.replies[index].Packet.PatientCount)
+	}
+	q := n.outcomes.drawQuery(&regime{tau: 0.3, therapyCount: 4 + n.random.IntN(9)}, patientCounts, n.random)
+	q.coarseBounds = counted.coarseBounds
+	result := n.withOutcomes.runGather(q, demand, faults, n.newReplyChooser(p, q, false))
+	events := listEvents(q, result)
+	if leading := result.decision.ListLeadingSet(); len(leading) > 0 {
+		expected := n.withOutcomes.runUnspentGather(q, withholding.Demand{}, faults).decision.ListLeadingSet()
 		events[eventOutsideLeader] = len(expected) > 0 && !slices.Contains(leading, expected[0])
 	}
 	return events
 }
 
-func (n *agedNetwork) getQuery(matches networkMatches, random *rand.Rand) *query {
-	if matches.share*float64(n.patientCount) < minSharedPatientCount {
-		return n.drawQuery(matches, random)
+func listEvents(q *query, result withholdingGather) (events [eventCount]bool) {
+	patientCount := 0
+	for index := range q.replies {
+		patientCount += int(q.replies[index].Packet.PatientCount)
 	}
-	key := matches.roundShares()
-	stored, _ := n.sharedQueries.LoadOrStore(key, sync.OnceValue(func() *query { return n.drawQuery(key, newRandom(n.seed, "outcomes", n.month, key)) }))
-	getShared, _ := stored.(func() *query)
-	return getShared()
+	events[eventSecondRound] = result.hasSecondRound
+	events[eventRefusal] = slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Refused })
+	events[eventRareRefusal] = events[eventRefusal] && patientCount < withholding.RarePatientCount
+	events[eventBudgetEscalation] = slices.Contains(result.decision.Reasons, document.ReasonBudgetExhausted)
+	return events
 }
 
-func (n *agedNetwork) drawQuery(matches networkMatches, random *rand.Rand) *query {
-	patientCounts, coarseBounds := make([]int, len(n.sites)), make([]int32, len(n.sites))
-	for index, site := range n.sites {
-		patientCounts[index], coarseBounds[index] = matches.drawSite(float64(site.CaseCount), random)
-	}
-	q := n.outcomes.drawQuery(&regime{tau: 0.3, therapyCount: 4 + random.IntN(9)}, patientCounts, random)
-	q.coarseBounds = coarseBounds
-	return q
-}
-
-func (n *agedNetwork) drawBudgets(q *query, r recurrence, matches networkMatches, random *rand.Rand) []siteBudget {
-	budgets, isPaid := make([]siteBudget, len(n.sites)), map[evidence.ReleaseID]bool{}
-	for index, month := range n.siteMonths {
-		budgets[index] = siteBudget{spent: month.Spent, limit: month.Limit, isPaid: isPaid}
-		if reply := &q.replies[index]; reply.State == evidence.Included && ledger.ComputeCost(uint64(reply.Packet.PatientCount)) > 0 {
-			counts := month.Packets[classifyPacket(r, matches, int(reply.Packet.PatientCount))]
-			isPaid[reply.Packet.ReleaseID] = random.IntN(max(counts.RequestCount, 1)) < counts.PaidCount
+// newReplyChooser returns the sites of one gather of q, which has the packets of p.
+func (n *agingNetwork) newReplyChooser(p *sampledProfile, q *query, isCharged bool) replyChooser {
+	return func(index int, demand withholding.Demand) *evidence.Reply {
+		held, budget, complete := &p.holdings[index], n.budgets[index], &q.replies[index]
+		if !held.needsPayment() {
+			return complete
 		}
+		site := newUnspentSite(int(held.patientCount), n.withOutcomes.sites[index].CaseCount, q.coarseBounds[index])
+		site.Spent, site.Limit, site.HasPaidPacket = uint64(math.Round(budget.spent)), budget.limit, func() bool { return held.paidCount > 0 }
+		action, substitute := demand.ChooseAction(&site)
+		switch action {
+		case withholding.ActionSend:
+			if isCharged {
+				held.paidCount, budget.spent = held.patientCount, budget.spent+p.weight*float64(site.Cost)
+			}
+			return complete
+		case withholding.ActionReplay:
+			return newOutdatedReply(complete, held.paidCount, n.random)
+		}
+		return new(substitute)
 	}
-	return budgets
 }
 
-// findNearestHistory returns the one of histories whose size has the ratio nearest to 1 with patientCount.
-func findNearestHistory(histories []*siteHistory, patientCount int) *siteHistory {
-	getDistance := func(history *siteHistory) float64 {
-		return math.Abs(math.Log(float64(history.PatientCount) / float64(patientCount)))
+// newOutdatedReply returns complete with patientCount of its patients, and without its comparisons within strata.
+func newOutdatedReply(complete *evidence.Reply, patientCount int32, random *rand.Rand) *evidence.Reply {
+	current := &complete.Packet
+	counts := slices.Concat(current.Responders, current.NonResponders)
+	for remainingCount := current.PatientCount; remainingCount > patientCount && len(counts) > 0; remainingCount-- {
+		index := 0
+		for position := random.Int32N(remainingCount); position >= counts[index]; index++ {
+			position -= counts[index]
+		}
+		counts[index]--
 	}
-	return slices.MinFunc(histories, func(a, b *siteHistory) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	return &evidence.Reply{State: evidence.Included, Packet: evidence.Packet{
+		PatientCount: patientCount, Responders: counts[:len(counts)/2], NonResponders: counts[len(counts)/2:],
+		UnsentBound: computeBound(current) - patientCount,
+	}}
 }

@@ -21,8 +21,17 @@ type siteKind struct {
 	HasYearlyGap bool
 }
 
+// maxMonthlyDensePatientCount is the size above which 60 imports of a site with a dense panel take too long for the study.
+const maxMonthlyDensePatientCount = 20_000
+
+func (k siteKind) importsYearly() bool {
+	return k.HasDensePanel && k.PatientCount > maxMonthlyDensePatientCount
+}
+
 func (k siteKind) formatName() string {
 	switch {
+	case k.importsYearly():
+		return fmt.Sprintf("%d, dense panel, yearly imports", k.PatientCount)
 	case k.HasDensePanel:
 		return fmt.Sprintf("%d, dense panel", k.PatientCount)
 	case k.HasYearlyGap:
@@ -67,11 +76,15 @@ type packetClass struct {
 	sizeIndex int
 }
 
-var packetSizeLimits = []int{4, 10, 30}
+var packetSizeLimits = [...]int{4, 10, 30}
+
+func getSizeIndex(patientCount int) int {
+	sizeIndex, _ := slices.BinarySearch(packetSizeLimits[:], patientCount)
+	return sizeIndex
+}
 
 func classifyPacket(r recurrence, matches networkMatches, patientCount int) packetClass {
-	sizeIndex, _ := slices.BinarySearch(packetSizeLimits, patientCount)
-	return packetClass{r, math.Ilogb(matches.share), sizeIndex}
+	return packetClass{r, math.Ilogb(matches.share), getSizeIndex(patientCount)}
 }
 
 const packetClassFormat = "%d %d %d"

@@ -65,11 +65,11 @@ func (m networkMatches) roundShares() networkMatches {
 	return networkMatches{roundShare(m.share), roundShare(m.coarseShare)}
 }
 
-// drawSite returns the matches and the coarse bound of a site with size patients.
-func (m networkMatches) drawSite(size float64, random *rand.Rand) (patientCount int, coarseBound int32) {
+// drawCounts returns how many of size patients match the profile, and how many count toward its coarse bound.
+func (m networkMatches) drawCounts(size float64, random *rand.Rand) (patientCount, coarseCount int) {
 	drawCount := func(mean float64) int { return int(distuv.Poisson{Lambda: max(mean, 0), Src: random}.Rand()) }
 	patientCount = drawCount(size * m.share)
-	return patientCount, evidence.RoundUpToBound(patientCount + drawCount(size*(m.coarseShare-m.share)))
+	return patientCount, patientCount + drawCount(size*(m.coarseShare-m.share))
 }
 
 // modelGather is the first round of a query at one entry, without the simulated site.
@@ -101,8 +101,8 @@ func (n *networkModel) drawGathers(matches networkMatches, filterCount int) (gat
 	random := newRandom(n.seed, "network", n.month, matches)
 	sites := make([]withholding.Site, len(n.sizes))
 	for index, size := range n.sizes {
-		patientCount, coarseBound := matches.drawSite(size, random)
-		sites[index] = newUnspentSite(patientCount, int(size), coarseBound)
+		patientCount, coarseCount := matches.drawCounts(size, random)
+		sites[index] = newUnspentSite(patientCount, int(size), evidence.RoundUpToBound(coarseCount))
 	}
 	byDemand := map[withholding.Demand]*modelGather{}
 	for region := range n.regionCount {

@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -13,22 +14,25 @@ func addLifetimeResults(studies []*panelStudy, report *Report) {
 		histories = append(histories, study.histories...)
 	}
 	addSiteTables(histories, report)
-	answers := report.addTable("Answers of the whole network, % of the queries: in all months; in the worst",
-		"network", "second round trip", "a site refuses", "escalates for budget", "the leader of all packets is outside the set, % of the suggestions")
 	for _, study := range studies {
-		study.addAnswerResults(answers, report)
+		study.addAnswerResults(report)
 		study.addSiteChecks(report)
 	}
 }
 
-// addSiteTables shows the first month, the last one of each year, and the last of all.
-func addSiteTables(histories []*siteHistory, report *Report) {
-	header, shownMonths := []string{siteColumn}, []int{}
-	for month := range histories[0].Months {
-		if month == 0 || (month+1)%monthsPerYear == 0 || month+1 == len(histories[0].Months) {
-			header, shownMonths = append(header, fmt.Sprint("month ", month+1)), append(shownMonths, month)
+// listShownMonths returns the first month, the last one of each year and the last of all, and the header of a table by site and those months.
+func listShownMonths(monthCount int) (months []int, header []string) {
+	header = []string{siteColumn}
+	for month := range monthCount {
+		if month == 0 || (month+1)%monthsPerYear == 0 || month+1 == monthCount {
+			header, months = append(header, fmt.Sprint("month ", month+1)), append(months, month)
 		}
 	}
+	return months, header
+}
+
+func addSiteTables(histories []*siteHistory, report *Report) {
+	shownMonths, header := listShownMonths(len(histories[0].Months))
 	addMonthlyTable := func(title string, formatCell func(*siteMonth) string) {
 		table := report.addTable(title, header...)
 		for _, history := range histories {
@@ -59,23 +63,51 @@ func addSiteTables(histories []*siteHistory, report *Report) {
 	}
 }
 
-func (s *panelStudy) addAnswerResults(table *Table, report *Report) {
+// summarizeMonths returns the mean and the maximum of each event, in percent.
+func summarizeMonths(months []answerMonth) (mean, worst answerMonth) {
+	for _, month := range months {
+		for event, share := range month {
+			mean[event], worst[event] = mean[event]+100*share/float64(len(months)), max(worst[event], 100*share)
+		}
+	}
+	return mean, worst
+}
+
+func (s *panelStudy) addAnswerResults(report *Report) {
 	if len(s.answers) == 0 {
 		return
 	}
-	var mean, worst answerMonth
-	var worstOutsidePercent float64
-	for _, month := range s.answers {
-		for event, share := range month {
-			mean[event], worst[event] = mean[event]+share/float64(len(s.answers)), max(worst[event], share)
+	shownMonths, header := listShownMonths(len(s.answers))
+	spending := report.addTable("Points spent in the whole network with "+s.formatName()+", % of the limit", header...)
+	for index, history := range s.listUninterrupted() {
+		row := []string{fmt.Sprint(history.PatientCount)}
+		for _, month := range shownMonths {
+			row = append(row, fmt.Sprintf("%.1f", s.spentPercents[month][index]))
 		}
-		worstOutsidePercent = max(worstOutsidePercent, month.computeOutsideLeaderPercent())
+		spending.addRow(row...)
 	}
-	formatEvent := func(event int) string { return fmt.Sprintf("%.3f; %.3f", 100*mean[event], 100*worst[event]) }
-	table.addRow(s.formatName(), formatEvent(eventSecondRound), formatEvent(eventRefusal), formatEvent(eventBudgetEscalation),
-		fmt.Sprintf("%.3f; %.3f", mean.computeOutsideLeaderPercent(), worstOutsidePercent))
-	report.requireAtMost(s.formatName()+": queries that escalate for budget in the worst month, %", 100*worst[eventBudgetEscalation], maxBudgetEscalationPercent)
-	report.requireAtMost(s.formatName()+": the leader of all packets is outside the set, %", mean.computeOutsideLeaderPercent(), maxOutsideLeaderPercent)
+	answers := report.addTable("Answers of the whole network with "+s.formatName()+", % of the queries: the mean; the worst month",
+		"year", "second round trip", "a site refuses", "the same, for a rare profile", "escalates for budget",
+		"further second round trips with outcomes", "further escalations with outcomes", "the leader of all packets is outside the set")
+	addRow := func(name string, months []answerMonth) {
+		mean, worst := summarizeMonths(months)
+		row := []string{name}
+		for event := range eventCount {
+			row = append(row, fmt.Sprintf("%.3f", mean[event]))
+			if event < eventFurtherSecondRound {
+				row[len(row)-1] += fmt.Sprintf("; %.3f", worst[event])
+			}
+		}
+		answers.addRow(row...)
+	}
+	for year, months := range slices.Collect(slices.Chunk(s.answers, monthsPerYear)) {
+		addRow(fmt.Sprint(year+1), months)
+	}
+	addRow("all", s.answers)
+	mean, worst := summarizeMonths(s.answers)
+	report.requireAtMost(s.formatName()+": queries that escalate for budget in the worst month, %", worst[eventBudgetEscalation]+mean[eventFurtherEscalation], maxBudgetEscalationPercent)
+	report.requireAtMost(s.formatName()+": rare profiles that a site of the network refuses, %", mean[eventRareRefusal], 0)
+	report.requireAtMost(s.formatName()+": the leader of all packets is outside the set, %", mean[eventOutsideLeader], maxOutsideLeaderPercent)
 }
 
 func (s *panelStudy) addSiteChecks(report *Report) {
@@ -105,4 +137,11 @@ func (s *panelStudy) addSiteChecks(report *Report) {
 		retainedPercent = min(retainedPercent, sum.computeRetainedPercent())
 	}
 	report.requireAtLeast(s.formatName()+": patients retained at sites with 3 to 9 matches in the worst month, %", retainedPercent, minRetainedPercent)
+}
+
+// findNearestHistory returns the one of histories whose size has the ratio nearest to 1 with patientCount.
+func findNearestHistory(histories []*siteHistory, patientCount int) *siteHistory {
+	return slices.MinFunc(histories, func(a, b *siteHistory) int {
+		return cmp.Compare(computeSizeDistance(a.PatientCount, patientCount), computeSizeDistance(b.PatientCount, patientCount))
+	})
 }

@@ -70,9 +70,7 @@ func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.D
 	return s, s.ledger.Acquire(context.Background())
 }
 
-// runMonth imports the next month's export, and answers queries.
-func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) (err error) {
-	month := len(s.Months)
+func (s *lifetimeSite) importExport(month int) (err error) {
 	s.version, err = disclosure.Build(disclosure.BuildInput{
 		Number: uint64(month + 1), Courses: s.hospital.ListCourses(month), Previous: s.version, Definition: s.definition, Key: studyKey,
 		IsUnsent: func(id evidence.ReleaseID, number uint64) bool { return !s.isSent[id] && number >= s.completeSince },
@@ -82,6 +80,17 @@ func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) (
 	}
 	s.settings.MaxPatientCount = max(s.settings.MaxPatientCount, uint64(s.version.PatientCount()))
 	s.ledger.SetLimits(s.settings.ComputeLimits(&config.Site{}))
+	return nil
+}
+
+// runMonth imports the next month's export if that is due, and answers queries.
+func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) error {
+	month := len(s.Months)
+	if month%monthsPerYear == 0 || !s.importsYearly() {
+		if err := s.importExport(month); err != nil {
+			return err
+		}
+	}
 	result := siteMonth{Packets: map[packetClass]packetCounts{}}
 	for index := range queries {
 		if err := s.answerQuery(&queries[index], network, index, &result); err != nil {
@@ -195,8 +204,9 @@ func (s *lifetimeSite) runGather(p profile.Profile, gather *modelGather, total d
 	action, reply := gather.demand.ChooseAction(&site)
 	var review siteReview
 	if action == withholding.ActionReplay {
-		reply, reply.Retry = paid, withholding.OutdatedRetry
+		reply = paid
 	}
+	gather.demand.SetRetry(&reply)
 	if action != withholding.ActionSend && gather.demand.IsCommon {
 		review = gather.reviewReply(&reply)
 		if review.isRequested {

@@ -3,7 +3,6 @@ package evaluation
 import (
 	"os"
 	"reflect"
-	"slices"
 	"testing"
 
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -32,8 +31,8 @@ func TestLifetimeOfSmallSites(t *testing.T) {
 	}
 	requireWithin(t, "patients retained in the last month, %", study.histories[1].Months[7].computeRetainedPercent(), 55, 100)
 
+	simulated := study.histories
 	t.Run("stored histories", func(t *testing.T) {
-		simulated := study.histories
 		study.OnProgress = func(step string) { t.Errorf("a stored site was simulated again: %s", step) }
 		require.NoError(t, study.collectHistories(study.Lifetime.listSiteKinds(false)))
 		if !reflect.DeepEqual(study.histories, simulated) {
@@ -44,21 +43,21 @@ func TestLifetimeOfSmallSites(t *testing.T) {
 			t.Error("a history without months was accepted")
 		}
 	})
-	t.Run("answers", func(t *testing.T) {
-		outcomes, queries := newHeldOutModel(), study.newTraffic().drawMonth(0)
-		measureFirstMonth := func(histories []*siteHistory) answerMonth {
-			return newAgedNetwork(study.network.Sites, histories, outcomes, study.Seed, 0).measureAnswers(queries, 60)
-		}
-		fresh := measureFirstMonth([]*siteHistory{{siteKind: siteKind{PatientCount: 1500}, Months: []siteMonth{{Limit: 1000}}}})
-		if fresh[eventRefusal]+fresh[eventBudgetEscalation] > 0 || fresh[eventSuggestion] == 0 {
-			t.Errorf("unspent sites give the shares %v, expected suggestions and no refusal", fresh)
-		}
-		exhausted := []*siteHistory{{siteKind: siteKind{PatientCount: 1500}, Months: []siteMonth{{Spent: 1000, Limit: 1000}}}}
-		unpaid := measureFirstMonth(exhausted)
-		requireWithin(t, "share of budget escalations if the sites are exhausted and have paid for nothing", unpaid[eventBudgetEscalation], 0.2, 1)
-		exhausted[0].Months[0].Packets = study.histories[1].Months[0].Packets
-		if paid := measureFirstMonth(exhausted); paid[eventBudgetEscalation] >= unpaid[eventBudgetEscalation] || slices.Max(paid[:]) > 1 {
-			t.Errorf("paid packets give the shares %v, expected fewer budget escalations than in %v", paid, unpaid)
+	t.Run("whole network", func(t *testing.T) {
+		study.OnProgress, study.Lifetime.SampleInterval = nil, 200
+		require.NoError(t, study.writeHistory(simulated[0]))
+		require.NoError(t, study.runPanel(newHeldOutModel()))
+		for index, history := range study.histories {
+			last := history.Months[7]
+			ratio := study.spentPercents[7][index] / (100 * float64(last.Spent) / float64(last.Limit))
+			requireWithin(t, history.formatName()+": the network model's spending over that of the single site", ratio, 0.5, 2)
 		}
 	})
+}
+
+func TestKnownIssueSmallPacketsRetainTooFewPatients(t *testing.T) {
+	t.Parallel()
+	study := newSmallPanelStudy(LifetimeOptions{MonthCount: 3, DailyQuestionCount: 500, SiteSizes: []int{1500}})
+	require.NoError(t, study.runPanel(nil))
+	require.KnownIssue(t, study.histories[0].Months[2].computeRetainedPercent() >= minRetainedPercent, true, false)
 }

@@ -24,18 +24,21 @@ type monthlyQuery struct {
 	// isNew is set unless an earlier month has asked for it.
 	isNew     bool
 	reference *referenceCohort
-	estimate  *matchEstimate
+	state     *profileState
 }
 
-// matchEstimate caches the result of getNetworkMatches across months. Most queries never need it.
-type matchEstimate struct {
+// profileState is what the queries of one profile share across months.
+type profileState struct {
+	// once guards matches, the result of getNetworkMatches. Most queries never need it.
 	once    sync.Once
 	matches networkMatches
+	// sample is nil unless agingNetwork follows the profile.
+	sample *sampledProfile
 }
 
 func (q *monthlyQuery) getNetworkMatches() networkMatches {
-	q.estimate.once.Do(func() { q.estimate.matches = q.reference.estimateMatches(q.profile) })
-	return q.estimate.matches
+	q.state.once.Do(func() { q.state.matches = q.reference.estimateMatches(q.profile) })
+	return q.state.matches
 }
 
 // recurrence says when the profile of a request was last asked for.
@@ -66,8 +69,8 @@ type lifetimeTraffic struct {
 	reference            *referenceCohort
 	generator            *synth.Traffic
 	queries              []monthlyQuery
-	// recurring holds, by the drawn profile's key, the estimates of each recurring question that has been asked.
-	recurring map[string]*[profile.EndpointCount]matchEstimate
+	// recurring holds, by the drawn profile's key, the states of each recurring question that has been asked.
+	recurring map[string]*[profile.EndpointCount]profileState
 }
 
 // drawMonth returns the queries of month in the order of their first occurrence. They are valid until the next call.
@@ -95,15 +98,15 @@ func (t *lifetimeTraffic) drawMonth(month int) []monthlyQuery {
 
 // appendQueries appends a query without a count for each endpoint of drawn, whose profile is canonical.
 func (t *lifetimeTraffic) appendQueries(queries []monthlyQuery, drawn synth.Query, key string) []monthlyQuery {
-	estimates, isKnown := t.recurring[key]
+	states, isKnown := t.recurring[key]
 	if !isKnown {
-		estimates = new([profile.EndpointCount]matchEstimate)
+		states = new([profile.EndpointCount]profileState)
 	}
 	if !isKnown && drawn.Class != synth.ClassFirstSeen {
-		t.recurring[key] = estimates
+		t.recurring[key] = states
 	}
 	for index, endpoint := range profile.Endpoints {
-		q := monthlyQuery{profile: drawn.Profile, isNew: !isKnown, reference: t.reference, estimate: &estimates[index]}
+		q := monthlyQuery{profile: drawn.Profile, isNew: !isKnown, reference: t.reference, state: &states[index]}
 		q.profile.Endpoint = endpoint
 		queries = append(queries, q)
 	}

@@ -67,8 +67,17 @@ type withholdingGather struct {
 	hasSecondRound, isWaiting, canOmitStragglers bool
 }
 
-// runGather spends budgets, which follows the sites. If it is nil, no site has paid for a packet or has a limit.
-func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faults []fault, budgets []siteBudget) withholdingGather {
+// replyChooser returns what the site at index sends under demand.
+type replyChooser func(index int, demand withholding.Demand) *evidence.Reply
+
+// runUnspentGather is runGather for sites that have paid for no packet and have no limit.
+func (n *withholdingNetwork) runUnspentGather(q *query, demand withholding.Demand, faults []fault) withholdingGather {
+	return n.runGather(q, demand, faults, func(index int, demand withholding.Demand) *evidence.Reply {
+		return (&siteBudget{limit: math.MaxUint32}).chooseReply(&q.replies[index], demand, n.sites[index].CaseCount, q.coarseBounds[index])
+	})
+}
+
+func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faults []fault, chooseReply replyChooser) withholdingGather {
 	var absentBound, totalBound int64
 	for index, site := range n.sites {
 		bound := int64(evidence.RoundUpToBound(site.CaseCount))
@@ -81,11 +90,9 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 	inputs := n.newInputs(q, answer.MethodVersion)
 	g := gather.New(inputs, func(index int) int32 { return computeBound(&q.replies[index].Packet) })
 	askSite := func(index int, demand withholding.Demand) {
-		reply, budget := &q.replies[index], &siteBudget{limit: math.MaxUint32}
-		if budgets != nil {
-			budget = &budgets[index]
-		}
-		g.Merge(index, budget.chooseReply(reply, demand, n.sites[index].CaseCount, q.coarseBounds[index]))
+		reply := *chooseReply(index, demand)
+		demand.SetRetry(&reply)
+		g.Merge(index, &reply)
 	}
 	for index := range n.sites {
 		switch faults[index] {
@@ -177,7 +184,7 @@ func (n *withholdingNetwork) scoreTraffic(sc *scenario, mayWithhold bool, option
 			if mayWithhold {
 				demand = n.drawDemand(getQuery(offset), withholding.CountFilters(&getQuery(offset).profile), random)
 			}
-			return n.runGather(getQuery(offset), demand, faults, nil)
+			return n.runUnspentGather(getQuery(offset), demand, faults)
 		}) {
 			score.addGather(result, getQuery(offset))
 		}
@@ -189,7 +196,7 @@ func (n *withholdingNetwork) scoreTraffic(sc *scenario, mayWithhold bool, option
 func (n *withholdingNetwork) measureRateShifts(seed uint64) []float64 {
 	return slices.Sorted(slices.Values(slices.Concat(mapInParallel(len(n.traffic), func(index int) (shifts []float64) {
 		q := n.traffic[index]
-		result := n.runGather(q, n.drawDemand(q, withholding.CountFilters(&q.profile), newRandom(seed, "rates", index)), make([]fault, len(n.sites)), nil)
+		result := n.runUnspentGather(q, n.drawDemand(q, withholding.CountFilters(&q.profile), newRandom(seed, "rates", index)), make([]fault, len(n.sites)))
 		if !slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.IsWithheld() }) {
 			return nil
 		}

@@ -79,7 +79,9 @@ func (n *withholdingNetwork) runAging(queries []*query, needPercent float64, may
 		if mayWithhold {
 			demand = n.drawDemand(q, withholding.CountFilters(&q.profile), random)
 		}
-		result := n.runGather(q, demand, faults, budgets)
+		result := n.runGather(q, demand, faults, func(index int, demand withholding.Demand) *evidence.Reply {
+			return budgets[index].chooseReply(&q.replies[index], demand, n.sites[index].CaseCount, q.coarseBounds[index])
+		})
 		if progress < 1-lateShare {
 			continue
 		}
