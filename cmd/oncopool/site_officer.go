@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -146,5 +147,8 @@ func parseCount[Count int | int32 | uint64](name, text string) (*Count, error) {
 	if count := Count(value); err == nil && uint64(count) == value {
 		return &count, nil
 	}
-	return nil, fmt.Errorf("%s %q is not a whole number in range", name, text)
+	if errors.Is(err, strconv.ErrSyntax) {
+		return nil, fmt.Errorf("%s %q must be a whole number of 0 or more, in digits only", name, text)
+	}
+	return nil, fmt.Errorf("%s %s is too large", name, text)
 }

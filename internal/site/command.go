@@ -18,6 +18,8 @@ const (
 	diskTimeout = 3 * time.Second
 	// pauseTimeout is how long a pause waits for the store.
 	pauseTimeout = 5 * time.Second
+	// unconfirmedActionPrefix starts the audit row that follows an action whose command ended with an error.
+	unconfirmedActionPrefix = "not confirmed: "
 )
 
 var errSuperseded = errors.New("a later `oncopool site pause` or `leave` superseded this command")
@@ -55,11 +57,22 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 	if !command.HasChanges() {
 		return s.reconcileWithRetries(ctx, nil)
 	}
+	executeChange := s.changeSettings
 	if command.Mode == control.ModePaused || command.Mode == control.ModeLeft {
-		return s.executePause(ctx, command)
+		executeChange = s.executePause
 	}
+	err := executeChange(ctx, command)
+	if err != nil {
+		// The attempt is already in the log. The store may have saved the change without confirming it.
+		_ = s.recordAction(command.Actor, unconfirmedActionPrefix+command.DescribeAction())
+	}
+	return err
+}
+
+// changeSettings carries out a command that needs the store.
+func (s *site) changeSettings(ctx context.Context, command *control.Command) error {
 	pauseCount := s.pause.requestCount.Load()
-	if err := s.recordAction(command); errors.Is(err, context.DeadlineExceeded) {
+	if err := s.recordAction(command.Actor, command.DescribeAction()); errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("nothing was changed, because data_dir is blocked; `oncopool site pause` still works: %w", err)
 	}
 	err := s.reconcileWithRetries(ctx, func(current *control.Settings) error {
@@ -68,6 +81,10 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 		}
 		return command.ApplyTo(current, s.cfg)
 	})
+	if isUnanswered(err) {
+		return fmt.Errorf("the network's store did not confirm %q, so assume that it is not in effect and repeat the command; "+
+			"`oncopool site pause` works without the store: %w", command.DescribeAction(), err)
+	}
 	if err == nil && command.Mode == control.ModeEnabled {
 		s.streams.waitForAttachment(ctx)
 	}
@@ -97,7 +114,7 @@ func (s *site) executePause(ctx context.Context, command *control.Command) error
 	pauseCount := s.pause.requestCount.Add(1)
 	s.updateServedMode()
 	waitForMarker := s.startTask("sync the pause marker", pauseTimeout, s.pause.syncMarker)
-	_ = s.recordAction(command) // a failing disk must not prevent a pause
+	_ = s.recordAction(command.Actor, command.DescribeAction()) // a failing disk must not prevent a pause
 	err := s.startTask("save the settings", pauseTimeout, func() error {
 		if command.IsOnlyPause() { // reconcile saves a local pause first, so a later enable stays later
 			return s.reconcileWithRetries(ctx, nil)
@@ -133,13 +150,12 @@ func (s *site) savePauseAlone(ctx context.Context) error {
 	return s.ledger.Verify(ctx) // a later process may have read the settings before the swap
 }
 
-// recordAction records an attempt at command in the audit log.
-func (s *site) recordAction(command *control.Command) error {
-	action := command.DescribeAction()
-	s.auditLog.RecordAction(time.Now(), command.Actor, action)
+// recordAction writes action to the audit log, and waits up to diskTimeout for its sync.
+func (s *site) recordAction(actor, action string) error {
+	s.auditLog.RecordAction(time.Now(), actor, action)
 	err := s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)()
 	if err != nil {
-		s.logger.Error("the audit log has not synced an officer's action", "action", action, "actor", command.Actor, "error", err)
+		s.logger.Error("the audit log has not synced an officer's action", "action", action, "actor", actor, "error", err)
 	}
 	return err
 }

@@ -91,3 +91,8 @@ func (b *Budget) describeTrend() string {
 	}
 	return fmt.Sprintf("%s; the next year costs about %.0f points", duration, b.NextYearPoints)
 }
+
+// DescribeForfeits explains why Spent exceeds the sum of the audit log's costs.
+func (b *Budget) DescribeForfeits() string {
+	return fmt.Sprintf("%d of the spent points were reserved at a crash or an outage, and have no row in the audit log", b.Forfeited)
+}

@@ -61,6 +61,9 @@ func (s *Status) WriteText(output io.Writer) {
 		printLine("Denied", "%s", requester)
 	}
 	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
+	if s.Budget.Forfeited > 0 {
+		printLine("Forfeited", "%s", s.Budget.DescribeForfeits())
+	}
 	if pendingLimit := s.DescribePendingLimit(); pendingLimit != "" {
 		printLine("Once enabled", "a limit of %s", pendingLimit)
 	}

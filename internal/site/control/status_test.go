@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -19,4 +20,13 @@ func TestPausedSiteStatesTheLimitThatEnablingSets(t *testing.T) {
 	require.Equal(t, status.DescribePendingLimit(), "")
 	status.Budget.Limit, growth.PointsPerPatient = 3500, 0
 	require.Equal(t, status.DescribePendingLimit(), "")
+}
+
+func TestStatusNamesForfeitedPoints(t *testing.T) {
+	for forfeited, expected := range map[uint64]bool{0: false, 488: true} {
+		status := Status{Budget: &Budget{Limit: 3000, Spent: 933, Forfeited: forfeited}}
+		var text strings.Builder
+		status.WriteText(&text)
+		require.Equal(t, strings.Contains(text.String(), fmt.Sprintf("Forfeited         %d of the spent points", forfeited)), expected)
+	}
 }

@@ -89,6 +89,7 @@ func newBudgetCard(r *http.Request, status *control.Status) *html.Node {
 	return newCard(title, attributes{"id", "budget"},
 		newElement("p.state", state),
 		newElement("progress", attributes{"value", fmt.Sprint(budget.Spent), "max", fmt.Sprint(max(budget.Limit, 1)), "aria-label", "Points spent"}),
+		includeIf(budget.Forfeited > 0, newHint(budget.DescribeForfeits()+".")),
 		includeIf(pendingLimit != "", newHint(fmt.Sprintf("Once the site is enabled, the limit is %s.", pendingLimit))),
 		includeIf(budget.Warning != "", newNotice(notice{noticeCaution, budget.Warning})),
 		newFacts("Forecast", budget.DescribeForecast(), "Growth of the limit", budget.Growth.Describe(),
