@@ -170,11 +170,11 @@ func TestVersionMayFallOnlyInAPacketWithAnUnsentBound(t *testing.T) {
 		spent       int64
 		isViolation bool
 	}{
-		"unsent bound near the limit":   {0.95, []int{0}, 76, false},
-		"unread packets near the limit": {0.95, nil, 76, false},
-		"unsent bound of another site":  {0.95, []int{1}, 76, true},
-		"full coverage":                 {1, nil, 76, true},
-		"near the limit only later":     {0.95, []int{0}, 75, true},
+		"unsent bound near the limit":   {0.95, []int{0}, 66, false},
+		"unread packets near the limit": {0.95, nil, 66, false},
+		"unsent bound of another site":  {0.95, []int{1}, 66, true},
+		"full coverage":                 {1, nil, 66, true},
+		"near the limit only later":     {0.95, []int{0}, 65, true},
 	} {
 		in := buildValidInput()
 		addLaterAnswer(in, 3, 2)

@@ -6,7 +6,7 @@ const (
 	rarePatientCount   = 1000
 	rareHolderCount    = 40
 	// A site may refuse a profile that is not known to be rare once it has spent reserveStartPercent of its limit.
-	reserveStartPercent = 85
+	reserveStartPercent = 75
 )
 
 var withheldBounds = []int{4, 8, 10}
