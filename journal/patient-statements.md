@@ -27,6 +27,12 @@ A term keeps the cancer types of its modifier. Otherwise `hormone refractory` wo
 `(loss 2)` was one of a kind: `no brain metastases` got `no BRAF metastases`, and `stage IV` got `STAG2 IV`. The form now parses each correction before it offers it, and a word of under six letters may differ by only one.
 A corrected diagnosis was replaced by its code, which dropped `platinum resistant` from a text with a typing error. It now keeps its words if they give a qualifier.
 
+## A blind trial
+
+A model wrote 25 referral cases without seeing this work, and asked them as board lists. **They are model-labelled.** 13 could be asked before these changes, and 20 after them.
+The worst answer suggested FOLFIRINOX for ECOG 3: the score became `2+` without a trace, and a matched ECOG lifts the rule against triplets. It is now the qualifier `ecog 3+`, with an objection, also in CDS Hooks.
+`platinum-sensitive relapse`, `completely resected`, `KPS 80` and `IV M1d` are read since then. Published tables put KPS 70 at ECOG 1 or 2, so it is refused with that cause, and `first recurrence` is line 1 or 2 depending on the cancer.
+
 ## The level of the other endpoints
 
 A consultation chose between classes and regimens by the queried endpoint alone. Without figures there, it showed classes, and TCGA's glioblastomas appeared without temozolomide.

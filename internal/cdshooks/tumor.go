@@ -80,6 +80,9 @@ func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping,
 	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, chart.PatientConditions, base)
 	today := timeline.NewCalendarDay(time.Now())
 	base.PriorTherapies = listPriorDrugs(chart, cancer, terms, selected, today)
+	if timeline.HasPoorECOG(chart.PerformanceStatuses, today) {
+		base.Qualifiers = append(base.Qualifiers, notation.PoorECOGTerm)
+	}
 	if base.IsRegimenLevel() {
 		base.ECOG = timeline.SelectECOG(chart.PerformanceStatuses, today)
 	}

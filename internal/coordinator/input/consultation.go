@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,7 +35,8 @@ func (p *Parser) NormalizeConsultation(stated profile.Profile) (profile.Profile,
 		stated.After = p.Definition.ProposeAfter(unrefined, stated.PriorTherapies)
 	}
 	if stated.After != "" && ecog != "" {
-		stated.ECOG, stated.Qualifiers = "", append(slices.Clone(stated.Qualifiers), profile.DimensionECOG.FormatQualifier(ecog))
+		stated.Qualifiers = slices.Concat(stated.Qualifiers, notation.ListECOGQualifiers(stated.ECOG), []string{profile.DimensionECOG.FormatQualifier(ecog)})
+		stated.ECOG = ""
 	}
 	return p.Definition.NormalizeReport(stated, p.IsCatalogGene)
 }
@@ -44,15 +46,15 @@ func FindECOG(statement string) string {
 	if !notation.IsECOGField(statement) {
 		return ""
 	}
-	value, _ := notation.NormalizeECOG(strings.TrimSuffix(statement, ".")) // the grammar reports any other text
+	value, _ := notation.NormalizeECOG(statement) // the grammar reports any other text
 	return value
 }
 
-// MergeECOG sets tumor.ECOG to the canonical value, unless it has another one.
+// MergeECOG sets an empty tumor.ECOG to the canonical value. It fails if tumor.ECOG is in the other group.
 func MergeECOG(tumor *profile.Profile, value string) error {
-	if tumor.ECOG != "" && tumor.ECOG != value {
+	tumor.ECOG = cmp.Or(tumor.ECOG, value)
+	if stated, _ := notation.NormalizeECOG(tumor.ECOG); stated != value {
 		return profile.NewFieldError("ecog", nil, "ECOG %s contradicts ECOG %s", value, tumor.ECOG)
 	}
-	tumor.ECOG = value
 	return nil
 }

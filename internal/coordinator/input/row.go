@@ -79,7 +79,7 @@ func (p *Parser) ParseRow(row Row) RowResult {
 	if len(result.Problems) > 0 {
 		return result
 	}
-	tumor.Qualifiers = notation.ListFindingQualifiers(p.Definition.Vocabulary, normalizeCell(row.Findings))
+	tumor.Qualifiers = append(notation.ListFindingQualifiers(p.Definition.Vocabulary, normalizeCell(row.Findings)), notation.ListECOGQualifiers(row.ECOG)...)
 	if tumor.ECOG != "" && !p.RefinesProfiles {
 		result.Unused = append(result.Unused, "ECOG "+tumor.ECOG+" is not matched, because the list is asked by drug class")
 		tumor.ECOG = ""

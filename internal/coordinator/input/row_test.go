@@ -3,10 +3,12 @@ package input
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -15,6 +17,8 @@ func TestStageCellCanStateTheExtentOfDisease(t *testing.T) {
 	for row, expected := range map[Row]string{
 		{CancerType: "pancreatic cancer", Stage: "Metastatic"}:      "PANCREAS [metastatic]",
 		{CancerType: "SCLC", Stage: "extensive"}:                    "SCLC [extensive]",
+		{CancerType: "SKCM", Stage: "IV M1d"}:                       "SKCM, stage IV [substage]",
+		{CancerType: "SKCM", Stage: "III M1d"}:                      "invalid stage",
 		{CancerType: "SCLC", Stage: "IV"}:                           "SCLC, stage IV []",
 		{CancerType: "lung cancer", Stage: "small cell"}:            "invalid stage",
 		{CancerType: "breast cancer", Stage: "HER2+"}:               "invalid stage",
@@ -48,6 +52,7 @@ func TestPatientStatementGivesTheSameProfileInEveryField(t *testing.T) {
 		{"NSCLC", "EGFR L858R", "Platinum refractory", "platinum refractory"},
 		{"NSCLC", "EGFR L858R", "previously treated", "previously treated"},
 		{"NSCLC", "ALK fusion", "brain mets", "brain metastases"},
+		{"NSCLC", "ALK fusion", "completely resected", "resected"},
 		{"NSCLC", "ALK fusion", "never smoker", "smoking history"},
 		{"COAD", "KRAS wildtype", "right-sided", "right sided"},
 		{"PAAD", "BRCA2 mutation", "maintenance", "maintenance"},
@@ -94,6 +99,9 @@ func TestRefusalNamesItsCauseAndOffersNoWrongCorrection(t *testing.T) {
 		{Row{CancerType: "IDC", Findings: "BRCA2 K3326* (class 2)"}, "pathogenic, VUS or benign", ""},
 		{Row{CancerType: "LUAD", Findings: "EGFR L858R, stage IV"}, "give it as the stage", ""},
 		{Row{CancerType: "LUAD", Findings: "no brain metastases"}, `"BRAIN"`, ""},
+		{Row{CancerType: "GB", Findings: "MGMT methylated, KPS 70"}, "KPS 70 can be ECOG 1 or 2", ""},
+		{Row{CancerType: "GB", ECOG: "KPS 70"}, "KPS 70 can be ECOG 1 or 2", "0-1"},
+		{Row{CancerType: "CCRCC", Findings: "IMDC intermediate risk"}, "is no known statement about the patient", ""},
 		{Row{CancerType: "LUAD", Findings: "KRAS G12C (mass)"}, `"mass"`, ""},
 		{Row{CancerType: "LUAD", Findings: "EGRF amplifcation"}, `"EGRF"`, "EGFR amplifcation"},
 	} {
@@ -101,5 +109,25 @@ func TestRefusalNamesItsCauseAndOffersNoWrongCorrection(t *testing.T) {
 		if len(problems) != 1 || !strings.Contains(problems[0].Message, test.cause) || append(problems[0].Suggestions, "")[0] != test.firstCorrection {
 			t.Errorf("%+v has the problems %+v, expected %q and the correction %q", test.row, problems, test.cause, test.firstCorrection)
 		}
+	}
+}
+
+func TestPoorPerformanceStatusIsKeptAsAQualifier(t *testing.T) {
+	parser := newTestParser()
+	for status, expected := range map[string]string{
+		"ECOG 2": "2+ []", "ECOG 2-3": "2+ []", "ECOG 3": "2+ [ecog 3+]", "PS 3-4": "2+ [ecog 3+]", "KPS 80": "0-1 []", "KPS 60%": "2+ []", "Karnofsky 40": "2+ [ecog 3+]",
+	} {
+		for _, row := range []Row{{CancerType: "PAAD", ECOG: status}, {CancerType: "PAAD", Findings: "KRAS G12V, " + status}} {
+			parser.RefinesProfiles = true
+			tumor := parser.ParseRow(row).Profile
+			require.Equal(t, fmt.Sprint(tumor.ECOG, " ", tumor.Qualifiers), expected)
+			parser.RefinesProfiles = false // ECOG is then not matched
+			require.Equal(t, fmt.Sprint(parser.ParseRow(row).Profile.Qualifiers), fmt.Sprint(tumor.Qualifiers))
+		}
+	}
+	for _, stated := range []profile.Profile{{CancerType: "PAAD", ECOG: "3"}, {CancerType: "PAAD", ECOG: "3-4", After: "gemcitabine"}} {
+		tumor := require.Value(parser.NormalizeConsultation(stated))
+		steps := parser.Definition.ListRelaxations(tumor)
+		require.Equal(t, slices.Contains(steps[len(steps)-1].Profile.Qualifiers, "ecog 3+"), true)
 	}
 }

@@ -49,3 +49,9 @@ func TestBoardListTakesHistoryAndECOG(t *testing.T) {
 		}
 	}
 }
+
+func TestPoorECOGOfALinkIsAChoiceAndAQualifier(t *testing.T) {
+	_, b := openRegimenNetwork(t, "cancer_type=LUAD&biomarker=EGFR:L858R&ecog=3")
+	b.waitForText("#interpretation", "ECOG 2+", "Not matched: ecog 3+")
+	b.waitUntil(`document.querySelector("[name=ecog]:checked").value === "3-4"`)
+}

@@ -37,6 +37,8 @@ type content struct {
 	// ingredients is the result of encodeIngredients.
 	ingredients string
 	stage, ecog string
+	// hasPoorECOG is timeline.PerformanceStatus.IsPoor.
+	hasPoorECOG bool
 	// reviewItems holds a table, a key and a hint for each unresolved term.
 	reviewItems stringList
 	// unresolvedNames holds the names of a primary cancer that need the diagnosis grammar, which is too slow to run before the limit of a chart applies.

@@ -2,10 +2,12 @@ package mcode
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/notation"
 )
 
 var (
@@ -18,7 +20,12 @@ var (
 func (c *Collector) readECOG(item *resource) content {
 	term := item.getECOGTerm()
 	ecog, unresolved := c.mapping.ResolveECOG(term)
-	read := content{kind: kindPerformance, ecog: ecog}
+	scores := term.Names
+	if score, isMapped := c.mapping.LookupEntry(mapping.ECOG, term); isMapped {
+		scores = []string{score}
+	}
+	isPoor := func(score string) bool { return notation.ListECOGQualifiers(score) != nil }
+	read := content{kind: kindPerformance, ecog: ecog, hasPoorECOG: slices.ContainsFunc(scores, isPoor)}
 	if unresolved != nil {
 		read.addReviewItem(mapping.ECOG, term)
 	}
@@ -47,5 +54,5 @@ func (r *resource) getECOGTerm() mapping.Term {
 
 func (b *chartBuilder) addPerformanceStatus(origin Origin, read *content) {
 	b.addUnresolvedTerms(origin.Key, read.reviewItems, true)
-	b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog})
+	b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
 }

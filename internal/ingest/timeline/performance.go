@@ -1,5 +1,7 @@
 package timeline
 
+import "slices"
+
 // A performance status describes a course if it is from at most these numbers of days before or after its start.
 const (
 	maxPerformanceAge   = 30
@@ -11,6 +13,20 @@ type PerformanceStatus struct {
 	Date Date
 	// ECOG is profile.ECOGLow, profile.ECOGHigh, or "" if the value is not understood.
 	ECOG string
+	// IsPoor marks a score of 3 or 4. No course records that.
+	IsPoor bool
+}
+
+// HasPoorECOG reports whether the status that SelectECOG selects is poor.
+func HasPoorECOG(statuses []PerformanceStatus, start Date) bool {
+	const poor = "poor"
+	statuses = slices.Clone(statuses)
+	for index := range statuses {
+		if statuses[index].IsPoor {
+			statuses[index].ECOG = poor
+		}
+	}
+	return SelectECOG(statuses, start) == poor
 }
 
 // SelectECOG returns the ECOG of a course: that of the latest status up to start, or else of the first one after it.

@@ -19,7 +19,7 @@ func TestNamedDimensionsAreNormalized(t *testing.T) {
 		expected string // the key and the unmatched statements, or the field of the error
 	}{
 		{profile.Profile{Line: 2, TherapyLevel: "Class"}, "LUAD|||2"},
-		{profile.Profile{ECOG: "ECOG 3", TherapyLevel: "regimens"}, "LUAD||||response|ecog=2+|level=regimen"},
+		{profile.Profile{ECOG: "ECOG 3", TherapyLevel: "regimens"}, "LUAD||||response|ecog=2+|level=regimen; ecog 3+"},
 		{profile.Profile{After: "Tagrisso", Endpoint: "alive_12m"}, "LUAD||||alive_12m|after=osimertinib"},
 		{profile.Profile{After: "EGFR TKI", Line: 2}, "LUAD||||response|after=egfr_inhibitor; line 2"},
 		{profile.Profile{After: "osimertinib", PriorTherapies: []string{"osimertinib", "taxane"}}, "LUAD||||response|after=osimertinib; prior therapy: taxane"},

@@ -15,8 +15,8 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 		for index := range assessments {
 			assessment := &assessments[index]
 			canRank := assessment.Standing.IsRankable() || assessment.IsMajoritySufficient
-			isCovered := (assessment.IsUnlisted || !objection.IsUnlisted) && objection.objectsTo(&therapies[index])
-			if canRank && assessment.Objection == "" && isCovered {
+			isExempt := objection.IsUnlisted && !assessment.IsUnlisted || objection.UnlessTargeted && assessment.Standing == StandingTargeted
+			if canRank && assessment.Objection == "" && !isExempt && objection.objectsTo(&therapies[index]) {
 				assessment.Objection = objection.Cause
 			}
 		}

@@ -41,6 +41,7 @@ type rule struct {
 	NeedsOwnRow         bool       `toml:"needs_own_row"`
 	IsPresumed          bool       `toml:"is_presumed"`
 	IsUnlisted          bool       `toml:"is_unlisted"`
+	UnlessTargeted      bool       `toml:"unless_targeted"`
 	UnlessMatched       bool       `toml:"unless_matched"`
 
 	// Tumors describes, in a note, the tumors that the rule is about.

@@ -13,7 +13,7 @@ import (
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "10"
+const RulesVersion = "11"
 
 //go:embed rules.toml
 var rulesText string

@@ -188,7 +188,7 @@ func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked boo
 	name, p := e.therapy.Name, e.patient
 	for _, gene := range e.therapy.TargetGenes {
 		isAltered := func(b profile.Biomarker) bool { return b.IsAlteration() && overlapsGene(b.Gene, gene) }
-		isForOtherVariant := e.isSlot && !e.isSelected() // such as sotorasib beside KRAS:G12D
+		isForOtherVariant := !e.isSelected() && (e.isSlot || e.withoutRow == 0 && !e.isStandard()) // such as sotorasib beside KRAS:G12D
 		if !isForOtherVariant && slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
 			addWarning(WarningTargetInContext, gene,
 				"%s targets %s, which is only in the context, so this answer does not reflect it. %s", name, gene, FormatMatchAdvice(gene))

@@ -28,6 +28,8 @@ var loadPatientPhrases = sync.OnceValue(func() map[string]patientPhrase {
 	for scopes, term := range iterateNameEntries("*") {
 		phrases[strings.ReplaceAll(term, " ", "")] = patientPhrase{term, scopes}
 	}
+	// Only a query reads these spellings.
+	phrases["relapse"], phrases["recurrence"], phrases["completelyresected"] = phrases["relapsed"], phrases["recurrent"], phrases["resected"]
 	return phrases
 })
 

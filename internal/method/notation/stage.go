@@ -27,9 +27,9 @@ func isUnknownValue(text string) bool {
 	return word == "" || unknownValues[word]
 }
 
-// stagePattern matches a stage group with its system, its basis (clinical, pathologic, after therapy) and its substage.
+// stagePattern matches a stage group with its system, its basis (clinical, pathologic, after therapy) and its substage or category M1.
 var stagePattern = lazyregexp.New(`^(?:(?:AJCC|FIGO|UICC|ANN ARBOR|LUGANO|CLINICAL|PATHOLOGIC(?:AL)?) )*(?:Y?[CP] ?)?(?:(?:STAGE|STADIUM|STADE)[ :_-]*)?(?:Y?[CP])?` +
-	`(?:(IV|I{1,3}|[1-4])(?:\.0|[ -]?(?:[A-ES][1-3]?|[AB][ESX]|NOS))?|0(?:A|IS)?|X|OCCULT|IN SITU|UNSTAGED|NOT STAGED|UNKNOWN)$`)
+	`(?:(IV|I{1,3}|[1-4])(?:\.0|[ -]?(?:[A-ES][1-3]?|[AB][ESX]|NOS))?|(IV|4)[A-C]?,? ?\(?M1[A-D]?\)?|0(?:A|IS)?|X|OCCULT|IN SITU|UNSTAGED|NOT STAGED|UNKNOWN)$`)
 
 // astlerCollerPattern matches the stages C1 to C3 of Dukes, Astler-Coller and Jewett, whose C is not the prefix of a clinical stage.
 var astlerCollerPattern = lazyregexp.New(`(?:^|[ :_-])C ?[1-3]$`)
@@ -52,7 +52,7 @@ func NormalizeStage(text string) (string, error) {
 		return "", profile.NewFieldError("stage", slices.Clone(profile.Stages), "unknown stage %s", profile.QuoteTerm(text))
 	}
 	for index, numeral := range profile.Stages {
-		if groups[1] == numeral || groups[1] == strconv.Itoa(index+1) {
+		if group := groups[1] + groups[2]; group == numeral || group == strconv.Itoa(index+1) {
 			return numeral, nil
 		}
 	}

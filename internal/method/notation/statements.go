@@ -1,6 +1,7 @@
 package notation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -41,6 +42,7 @@ func ParseStatements(v *vocabulary.Vocabulary, cells []string, isKnownGene func(
 			}
 		}
 		parser.removeUselessSuggestions(current)
+		current.describeUnknownRemark()
 		namesSubject := current.namesGene() || containsKind(current.words, classToken, labelToken) || containsValue(current.words, qualifierToken, "specimen", "germline", "other")
 		statements[index] = Statement{
 			Text: current.text, CellIndex: cellIndexes[min(current.cellIndex, len(cellIndexes)-1)],
@@ -49,6 +51,14 @@ func ParseStatements(v *vocabulary.Vocabulary, cells []string, isKnownGene func(
 		}
 	}
 	return statements
+}
+
+// describeUnknownRemark completes the error of several words without a gene, whose first word alone would be called an unknown gene.
+func (s *statement) describeUnknownRemark() {
+	isRemark := !s.isOneWord() && !s.namesGene() && !hasSubject(s.words)
+	if s.err != nil && s.err.Term != "" && len(s.err.Suggestions) == 0 && isRemark {
+		s.err.Message += fmt.Sprintf(", and %s is no known statement about the patient; reword or remove it", profile.QuoteTerm(s.text))
+	}
 }
 
 // removeUselessSuggestions keeps the suggestions with which current can be read, at once or after the correction of another word.

@@ -1,6 +1,7 @@
 package notation
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -87,9 +88,13 @@ func (t *tokenizer) newUnknownWordError() *profile.FieldError {
 	if length == 0 {
 		length = len(t.text)
 	}
+	var invalidECOG *profile.FieldError
+	_, ecogErr := NormalizeECOG(t.original)
 	switch isDenied := containsKind(t.tokens[max(len(t.tokens)-2, 0):], negatorToken); {
 	case stageFieldPattern.MatchString(t.original):
 		return profile.NewFieldError("gene", nil, "%s is no finding; give it as the stage", profile.QuoteTerm(t.original))
+	case IsECOGField(t.original) && errors.As(ecogErr, &invalidECOG):
+		return profile.NewFieldError("gene", nil, "%s", invalidECOG.Message)
 	case t.lastGene != "" && !isDenied && isPatientField(strings.TrimSuffix(t.original, ")")):
 		return profile.NewFieldError("variant", nil, "%s is about the patient; put a comma between it and the findings, without parentheses", profile.QuoteTerm(t.original[:length]))
 	}

@@ -73,7 +73,7 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	for _, c := range conditions {
 		tables.terms[c.term] = true
 	}
-	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm} {
+	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm, PoorECOGTerm} {
 		tables.terms[term] = true
 	}
 	for _, dimension := range [...]profile.Dimension{profile.DimensionStage, profile.DimensionLine, profile.DimensionECOG} {
@@ -114,6 +114,7 @@ func ListQualifiers(v *vocabulary.Vocabulary, input, canonical profile.Profile) 
 	if input.Line > 0 && canonical.After != "" {
 		terms = append(terms, profile.DimensionLine.FormatQualifier(strconv.Itoa(min(input.Line, profile.MaxLine))))
 	}
+	terms = append(terms, ListECOGQualifiers(input.ECOG)...)
 	if input.Line > profile.MaxLine {
 		terms = append(terms, laterLineTerm)
 	}
@@ -131,7 +132,7 @@ func isSuperseded(term string, input profile.Profile) bool {
 	})
 }
 
-var loadSubstagePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)[IV1-4][ -]?(?:[A-ES][1-3]?|[AB][ESX])\s*$`) })
+var loadSubstagePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)[IV1-4][ -]?(?:[A-ES][1-3]?|[AB][ESX])\)?\s*$`) })
 
 func hasSubstage(stage string) bool { return loadSubstagePattern().MatchString(foldCharacters(stage)) }
 
@@ -238,6 +239,9 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 		var current *statement
 		current, rest = cutStatement(rest)
 		terms = append(terms, ListPatientTerms(current.text)...)
+		if IsECOGField(current.text) {
+			terms = append(terms, ListECOGQualifiers(current.text)...)
+		}
 		if isPatientField(current.text) {
 			continue
 		}

@@ -29,17 +29,18 @@ function renderFollowUp(followUp, scope, getHash) {
   return element;
 }
 
-/** Returns how a query of a consultation differs from the asked profile. @param {string} queryId @param {string} exactId */
-function describeScope(queryId, exactId) {
+/** Returns how a query of a consultation differs from the asked profile. @param {string} queryId @param {string} exactId @param {FollowUp[]} followUps */
+function describeScope(queryId, exactId, followUps) {
+  const hasClassLevel = followUps.some((other) => other.first_query_id === `${queryId}:c`);
   const isBroader = queryId.replace(classSuffix, "") !== exactId.replace(classSuffix, "");
-  return [isBroader && "broader profile", classSuffix.test(queryId) && "by drug class"].filter(Boolean).join(", ");
+  return [isBroader && "broader profile", classSuffix.test(queryId) && "by drug class", hasClassLevel && "by regimen"].filter(Boolean).join(", ");
 }
 
 /** @param {{follow_ups?: FollowUp[], follow_up_of?: string}} links @param {string} exactId @param {(queryId: string) => string} getHash */
 export function renderFollowUpLinks({ follow_ups: followUps = [], follow_up_of: firstId }, exactId, getHash) {
   return [
     firstId && html.div({ class: "follow-up" }, html.p("The network asked again after missing sites returned. ", html.a({ href: getHash(firstId) }, "Open the first answer."))),
-    followUps.map((followUp) => renderFollowUp(followUp, describeScope(followUp.first_query_id, exactId), getHash)),
+    followUps.map((followUp) => renderFollowUp(followUp, describeScope(followUp.first_query_id, exactId, followUps), getHash)),
   ];
 }
 

@@ -11,7 +11,7 @@ const endpointLabels = { response: "Response", no_next_treatment_6m: "No next tr
 
 const anyHistory = "any";
 /** The choices that a canonical profile with after keeps as qualifiers. */
-const choicesByQualifier = new Map([["line 2", { line: 2 }], ["line 3 or later", { line: 3 }], ["ecog 0-1", { ecog: "0-1" }], ["ecog 2+", { ecog: "2+" }]]);
+const choicesByQualifier = new Map([["line 2", { line: 2 }], ["line 3 or later", { line: 3 }], ["ecog 0-1", { ecog: "0-1" }], ["ecog 2+", { ecog: "2+" }], ["ecog 3+", { ecog: "3-4" }]]);
 
 /**
  * Returns profile with those qualifiers as choices again. Without after, a line is one that broadening has dropped, and stays a qualifier.
@@ -58,7 +58,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
       createChoiceField("stage", "Stage", { I: "I", II: "II", III: "III", IV: "IV" }), createChoiceField("line", "Line of therapy", { 1: "1", 2: "2", 3: "3+" })),
     priorTherapies.element, after.element,
     html.div({ class: "stacked-fields", onchange: handleEdit },
-      createChoiceField("ecog", "ECOG", { "0-1": "0-1", "2+": "2+" }), createChoiceField("therapy_level", "Compare", { regimen: "Regimens", class: "Classes" }, "Default")),
+      createChoiceField("ecog", "ECOG", { "0-1": "0-1", "2+": "2", "3-4": "3-4" }), createChoiceField("therapy_level", "Compare", { regimen: "Regimens", class: "Classes" }, "Default")),
     html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview, canceledNotice,
     html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
   cancerType.input.addEventListener("input", () => {

@@ -31,7 +31,7 @@ func NormalizeChoices(parser *input.Parser, stated Choices) Choices {
 	}
 	line, lineErr := notation.ParseLineNumber(stated.Line)
 	endpoint, endpointErr := profile.NormalizeEndpoint(string(stated.Endpoint))
-	qualifiers, qualifierErr := notation.ListQualifiers(parser.Definition.Vocabulary, profile.Profile{Stage: stated.Stage, Line: line, Qualifiers: stated.Qualifiers}, profile.Profile{Stage: stage})
+	qualifiers, qualifierErr := notation.ListQualifiers(parser.Definition.Vocabulary, profile.Profile{Stage: stated.Stage, Line: line, ECOG: stated.ECOG, Qualifiers: stated.Qualifiers}, profile.Profile{Stage: stage})
 	ecog, ecogErr := notation.NormalizeECOG(stated.ECOG)
 	level, levelErr := notation.NormalizeTherapyLevel(stated.TherapyLevel)
 	choices := Choices{Qualifiers: qualifiers, Stage: stage, Endpoint: endpoint, ECOG: ecog}
