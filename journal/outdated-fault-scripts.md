@@ -15,7 +15,7 @@ Each outdated script was run again with only the adaptation below.
 | `record/consultation-deadline` | Method 4 suggests nothing for 9 against 8 responders of 20 | any status is accepted | passes in 2.71 s | `TestBroadenedConsultationMeetsTheDeadlineDespiteASlowSite` (new) |
 | `record/unflagged-small-site` | With all sites, method 4 has no leader | that is accepted | passes: the late sites are awaited, and the answer without them is flagged | `TestSmallSitesThatOutweighTheirPatientsAreFlaggedAndAwaited` (new; the earlier test runs method 3) |
 | `store/restore-reverts-definition` | Without the retired therapy, no other one is suggested | unranked rows are read too | passes | `TestRestoreKeepsTheDefinition` |
-| `stress/import-saves-escalations` | The control's profile has no clear benefit | any answer with all sites is accepted, and the import may take 400 s | passed before the last fixes; not completed after them | `TestHoldDelaysFirstReleasesUntilTheImportEnds` and `TestSiteThatDefersEveryRequestNeverTimesOut` |
+| `stress/import-saves-escalations` | The control's profile has no clear benefit. The query also restarts the guard, after which the import needs about 70 s of the script's 60 | any answer with all sites is accepted, and the import may take 400 s | passes, but its query now precedes the hold, which only the next script meets | `TestHoldDelaysFirstReleasesUntilTheImportEnds` and `TestSiteThatDefersEveryRequestNeverTimesOut` |
 | `record/import-hold-escalation` | Its added rows lack the new `ecog` column of the synthetic cases | a 14th field | passes | the same two |
 
 A second model, which wrote neither the changes nor those tests, put each script's fault back into the product. The listed test failed with each of the ten mutants:
@@ -31,8 +31,7 @@ A second model, which wrote neither the changes nor those tests, put each script
 
 `store/slow-link-refill-livelock` is not outdated, but a busy machine saves too few answers in its 140 s of preparation. It passes unchanged if it has 16 idle cores for that time.
 
-`stress/restart-during-import-saves-escalations` is not outdated either. It allows 60 s for a dry run of 200,000 patients on one core, and such an import took 63 CPU-seconds.
-It passed once on 16 reserved cores, and exceeded that limit there on commit 1735c7e4, before its check. On shared cores, its cluster did not start within 90 s.
+`stress/restart-during-import-saves-escalations` is not outdated either. It allows 60 s for a dry run of 200,000 patients on one core, which took 63 CPU-seconds. It passes unchanged since a dry run skips the guard.
 
 `network/calls-fail-after-heal` passed in one review and failed in the next. That was a [regression](early-refusal.md#the-end-of-a-partition) which it finds in only some runs, and is fixed.
 
