@@ -104,9 +104,8 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 			paths = q.summarizePaths(index, now)
 		}
 		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
-		// A site attaches only while the store is up. One that returns during q is asked, but has had too little time to be shed.
-		hasJustReturned := state == siteOnline && received.reason == evidence.ReasonOffline
-		if hasJustReturned || state == siteOffline && now >= storeReturnedAt+offlineDelay {
+		// A site attaches only while the store is up. One that returns during q is asked, but q neither awaits nor sheds it.
+		if wasOffline := q.startedAt < site.offlineUntil; wasOffline && now >= storeReturnedAt+offlineDelay {
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}

@@ -93,7 +93,7 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 	}
 	if relay.isReachable() {
 		r.reachableCount++
-		r.addStreams(relay, previous, now)
+		r.addStreams(relay, previous, !wasReachable, now)
 	}
 	hasSameStreams := wasReachable && relay.isReachable() && slices.Equal(previous.Sites, relay.presence.Sites)
 	r.isStale = r.isStale || !hasSameStreams || r.routes != nil && r.routes.hasOutdatedTokens(relay, now)

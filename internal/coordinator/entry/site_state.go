@@ -51,7 +51,7 @@ type siteTracker struct {
 	isFailureObserved bool
 	// recoveredAt is the start of the latest query whose reply the entry saw in the state entryRecovering.
 	recoveredAt time.Duration
-	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it.
+	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it. Afterwards it is when that state ended.
 	offlineUntil time.Duration
 }
 
@@ -78,7 +78,8 @@ func (d *detector) trackRoster(sites *roster.Roster, now time.Duration) []*siteT
 }
 
 // addStreams records the presence of a reachable relay. previous is its last one on this connection, or nil.
-func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, now time.Duration) {
+// hasReturned is set if the relay was unreachable until now.
+func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, hasReturned bool, now time.Duration) {
 	for index, name := range relay.presence.Sites {
 		site := d.getSite(name, now)
 		site.incarnation = min(site.getMinIncarnation(), relay.presence.GetIncarnation(index))
@@ -92,7 +93,9 @@ func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, now tim
 			isNewStream = !previous.HasWorkingStream(name)
 		}
 		if isNewStream {
-			site.offlineUntil = 0
+			site.offlineUntil = min(site.offlineUntil, now)
+		} else if hasReturned && now < site.offlineUntil {
+			site.offlineUntil = now + stalePresenceTime
 		}
 	}
 }
@@ -252,8 +255,9 @@ func (m *Machine) updateSites(now time.Duration) {
 	var unresponsive []*siteTracker
 	for _, site := range m.trackedSites {
 		// A site with a working stream can still be offline for stalePresenceTime, which an outage must not renew.
+		// The sites of a failed region become offline by themselves, and say nothing about one that is silent elsewhere.
 		state := m.updateSite(site, now)
-		if state >= siteFailed && len(site.relays) > 0 && !site.hasWorkingStream(now) {
+		if state >= siteFailed && m.hasHomeStream(site, now) && !site.hasWorkingStream(now) {
 			unresponsive = append(unresponsive, site)
 		}
 	}

@@ -191,6 +191,44 @@ func TestIdleEntriesDetectAnOutage(t *testing.T) {
 	require.NoError(t, checkOutageLatency(t, responses))
 }
 
+// The sites of a paused region are silent at its backup region. They do not make a site that pauses elsewhere part of an outage.
+func TestSiteThatPausesBesideAnOutageIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	o := &outage{cluster: c, kind: findOutageKind("pause")}
+	var result *response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		o.scheduleSteps(c.listRegionHosts(failedRegionIndex), 0, 10*time.Second)
+		o.scheduleSteps([]*host{c.hospitals[0].node.host}, 0, 7*time.Second)
+		c.sendLoad(driver, *outageRate, 6*time.Second, o.listAffectedCoordinators()...)
+		result = c.submitQuery(c.findCoordinator("r003-c0"), c.newQuery(rareIndex))
+		driver.sleep(queryTimeout)
+	}))
+	if result.err != nil || !result.record.Decision.HasFigures() {
+		t.Errorf("the result is %s, expected figures", result)
+	}
+}
+
+// Each coordinator resumes with a presence in which the paused sites work, and needs over 1 s to find that they do not.
+func TestCoordinatorsThatResumeInTurnLeaveTheirPausedSitesOffline(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	o := &outage{cluster: c, kind: findOutageKind("pause")}
+	var responses []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		o.scheduleSteps(c.listRegionHosts(failedRegionIndex), 0, time.Minute)
+		c.sendLoad(driver, *outageRate, 6*time.Second, o.listAffectedCoordinators()...)
+		for index, node := range o.listAffectedCoordinators() {
+			c.schedule(time.Duration(index)*time.Second, func() { node.setPaused(false) })
+		}
+		responses = c.sendLoad(driver, *outageRate, 4*time.Second, o.listAffectedCoordinators()...)
+		driver.sleep(queryTimeout)
+	}))
+	require.NoError(t, checkOutageLatency(t, responses))
+}
+
 // An entry recovers from a silent store for 5 s, but not a site that has replied since.
 func TestSitesThatFailAfterAStoreOutageFailNoQuery(t *testing.T) {
 	t.Parallel()
