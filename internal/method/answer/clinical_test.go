@@ -93,6 +93,20 @@ func TestClassWithoutAListedRegimenIsNeverSuggested(t *testing.T) {
 	})
 }
 
+func TestEscalationNamesAStandardWithoutFigures(t *testing.T) {
+	const warning = "ALK:fusion has a standard therapy, such as alk_inhibitor, and this answer has no figures for one."
+	for _, test := range []struct {
+		counts   []int32
+		expected bool
+	}{{[]int32{8, 12, 8, 12}, true}, {[]int32{8, 12, 8, 12, 8, 12}, false}} {
+		inputs := newInputs(profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("ALK:fusion")}, newIncluded(12, test.counts...))
+		inputs.MethodVersion = answer.MethodVersion4
+		inputs.Therapies = require.Value(eligibility.ParseTherapies(strings.NewReader("platinum\ntaxane\n" + alkTherapy + "\nanti_vegf")))
+		require.Equal(t, getLeader(inputs), "")
+		require.Equal(t, strings.Contains(string(answer.NewRecord(inputs, answer.Decide(inputs), "complete").AnswerJSON()), warning), test.expected)
+	}
+}
+
 func TestOffTargetTherapyOfFewPatientsCausesNoEscalation(t *testing.T) {
 	runCasesWithBothMethods(t, []clinicalCase{
 		{alkTherapy, 4, "LUAD", "", "", "", "platinum", `"withheld":["alk_inhibitor"]`},

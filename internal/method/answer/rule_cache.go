@@ -20,10 +20,10 @@ type ruleResults struct {
 	profile     profile.Profile
 	therapies   []eligibility.Therapy
 	assessments []eligibility.Assessment
-	// warnings are those of an answer with rankedNames and leaderNames, if hasWarnings is set.
-	warnings                 []profile.Warning
-	rankedNames, leaderNames []string
-	hasWarnings              bool
+	// warnings are those of an answer with rows, if hasWarnings is set.
+	warnings    []profile.Warning
+	rows        answerRows
+	hasWarnings bool
 }
 
 // selectInputs empties the cache unless it is for the profile and the therapies of inputs.
@@ -45,14 +45,31 @@ func (c *RuleCache) assessTherapies(inputs *Inputs) []eligibility.Assessment {
 	return c.assessments
 }
 
-func (c *RuleCache) findWarnings(inputs *Inputs, rankedNames, leaderNames []string) []profile.Warning {
+// answerRows is what the warnings depend on in an answer.
+type answerRows struct {
+	rankedNames, leaderNames []string
+	// lacksEvidence marks an escalation that missing sites have not caused. shownNames then holds its therapies with figures.
+	lacksEvidence bool
+	shownNames    []string
+}
+
+func (r *answerRows) equal(other *answerRows) bool {
+	return r.lacksEvidence == other.lacksEvidence && slices.Equal(r.rankedNames, other.rankedNames) &&
+		slices.Equal(r.leaderNames, other.leaderNames) && slices.Equal(r.shownNames, other.shownNames)
+}
+
+// findWarnings keeps rows, which the caller must not modify afterwards.
+func (c *RuleCache) findWarnings(inputs *Inputs, rows answerRows) []profile.Warning {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.selectInputs(inputs)
-	if !c.hasWarnings || !slices.Equal(c.rankedNames, rankedNames) || !slices.Equal(c.leaderNames, leaderNames) {
-		c.rankedNames, c.leaderNames, c.hasWarnings = slices.Clone(rankedNames), slices.Clone(leaderNames), true
-		c.warnings = append(eligibility.FindWarnings(inputs.Profile, inputs.Therapies, rankedNames),
-			eligibility.FindLeaderWarnings(inputs.Profile, inputs.Therapies, leaderNames)...)
+	if !c.hasWarnings || !c.rows.equal(&rows) {
+		c.rows, c.hasWarnings = rows, true
+		c.warnings = append(eligibility.FindWarnings(inputs.Profile, inputs.Therapies, rows.rankedNames),
+			eligibility.FindLeaderWarnings(inputs.Profile, inputs.Therapies, rows.leaderNames)...)
+		if rows.lacksEvidence {
+			c.warnings = append(c.warnings, eligibility.FindEscalationWarnings(inputs.Profile, inputs.Therapies, rows.shownNames)...)
+		}
 	}
 	return slices.Clone(c.warnings)
 }

@@ -177,3 +177,10 @@ func BenchmarkAssessTherapies(b *testing.B) {
 		eligibility.FindWarnings(p, therapies, []string{"platinum"})
 	}
 }
+
+func TestOnlyATargetedVariantInTheContextAdvisesAnotherQuery(t *testing.T) {
+	for finding, expected := range map[string]bool{"KRAS:G12C": true, "KRAS:G12D": false} {
+		warnings := eligibility.FindWarnings(profile.Profile{CancerType: "READ", Context: profile.SplitBiomarkers(finding)}, eligibility.DefaultTherapies(), nil)
+		require.Equal(t, slices.ContainsFunc(warnings, func(w profile.Warning) bool { return w.Code == eligibility.WarningTargetInContext }), expected)
+	}
+}

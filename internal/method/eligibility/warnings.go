@@ -64,7 +64,9 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		}
 	}
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
-	warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames)...)
+	if len(rankedNames) > 0 {
+		warnings = append(warnings, subject.listUnrankedStandards(therapies, rankedNames, "the ranking includes none")...)
+	}
 	untargeted = slices.DeleteFunc(untargeted, func(b profile.Biomarker) bool {
 		isMinorWithoutRanking := len(rankedNames) == 0 && !profile.IsDriverGene(b.Gene) && !IsTargetGene(therapies, b.Gene)
 		return isAboutPatient(b) || isMinorWithoutRanking || slices.ContainsFunc(subject.findings, func(other profile.Biomarker) bool {
@@ -103,14 +105,17 @@ func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings 
 	return warnings
 }
 
-// listUnrankedStandards returns a warning for each finding with an untried standard of care, if the ranking has no row for it.
+// FindEscalationWarnings returns a warning for each standard of care of the canonical profile p that is none of shownNames,
+// the therapies with figures in an answer that suggests nothing.
+func FindEscalationWarnings(p profile.Profile, therapies []Therapy, shownNames []string) []profile.Warning {
+	return newPatient(p, therapies).listUnrankedStandards(therapies, shownNames, "this answer has no figures for one")
+}
+
+// listUnrankedStandards returns a warning that ends with absence for each finding with an untried standard of care, if none of rankedNames is for it.
 // A finding in the context counts too, because broadening matches a variant by its class.
-func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string) (warnings []profile.Warning) {
-	if len(rankedNames) == 0 {
-		return nil
-	}
+func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string, absence string) (warnings []profile.Warning) {
 	for _, finding := range p.findings {
-		if message := p.describeUnrankedStandard(finding, therapies, rankedNames); message != "" {
+		if message := p.describeUnrankedStandard(finding, therapies, rankedNames, absence); message != "" {
 			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: message})
 		}
 	}
@@ -119,7 +124,7 @@ func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []strin
 
 // describeUnrankedStandard returns "" if one of rankedNames is for finding. Otherwise it names a standard therapy for finding
 // that the rules allow, or else one that is not ranked because it is maintenance.
-func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies []Therapy, rankedNames []string) string {
+func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies []Therapy, rankedNames []string, absence string) string {
 	canBeStandard := func(use *rule) bool { return p.isUntriedStandard(use) && use.canNameFinding(finding, p.findings) }
 	if !slices.ContainsFunc(loadRules().Uses, canBeStandard) {
 		return ""
@@ -140,7 +145,7 @@ func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies 
 	}
 	switch {
 	case allowedName != "" && p.hasUntriedStandard(finding):
-		return fmt.Sprintf("%s has a standard therapy, such as %s, and the ranking includes none.", finding, allowedName)
+		return fmt.Sprintf("%s has a standard therapy, such as %s, and %s.", finding, allowedName, absence)
 	case allowedName == "" && maintenanceName != "":
 		return fmt.Sprintf("With %s, %s can follow a response as maintenance, which this answer does not compare.", finding, maintenanceName)
 	}
