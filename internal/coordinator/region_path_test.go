@@ -89,12 +89,22 @@ func TestFailureOfSeveralPathsSavesNoEscalation(t *testing.T) {
 	})
 }
 
-// The path returns before the deadline, but too late for the site's reply.
+// The path returns before the deadline, but the site's reply misses even the wait for a verdict.
 func TestBriefPathFailureSavesNoEscalation(t *testing.T) {
 	runTopology(t, topology{regionCount: 4, sitesPerRegion: sitesPerRegion}, func(_ *testing.T, c *cluster) {
 		path, results := c.startQueryAtPathFailure(1)
+		c.sites[0].addAskDelay(300 * time.Millisecond)
 		time.AfterFunc(gatherDeadline-100*time.Millisecond, path.resume)
 		c.requireUnavailable(<-results)
+	})
+}
+
+// The site's reply arrives after the deadline, while the query still awaits a verdict on that site.
+func TestReplyAfterABriefPathFailureCompletesTheAnswer(t *testing.T) {
+	runTopology(t, topology{regionCount: 4, sitesPerRegion: sitesPerRegion}, func(_ *testing.T, c *cluster) {
+		path, results := c.startQueryAtPathFailure(1)
+		time.AfterFunc(gatherDeadline-100*time.Millisecond, path.resume)
+		c.requireFullAnswer(<-results, gatherDeadline+400*time.Millisecond)
 	})
 }
 
