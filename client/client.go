@@ -19,8 +19,9 @@
 // After [HeartbeatOverloaded], only a silence of [DefaultHedgeDelay] causes a hedge. A hedge is also postponed while the
 // coordinator completes other queries of the client, but after [HeartbeatReady] it starts within 0.7 s.
 //
-// A response that is arriving is not hedged. At most 3 attempts are in flight, and a further hedge of a query cancels one
-// that has had no response for [DefaultHedgeDelay]. They are spread by host name, so give the coordinators of one machine the same name.
+// A response that is arriving is not hedged. A call may always have 2 attempts in flight, besides those that have been silent for
+// [DefaultHedgeDelay]. A third takes a token, which the client earns with 10 successful calls. At most 3 are in flight, and a further
+// hedge of a query cancels one that has had no response for [DefaultHedgeDelay]. They are spread by host name, so give the coordinators of one machine the same name.
 package client
 
 import (
@@ -120,6 +121,7 @@ type Client struct {
 	coordinators []*coordinator
 	firstIndex   int
 	retryBudget  *rate.Limiter
+	hedgeBudget  *hedgeBudget
 	latencies    *latencies
 }
 
@@ -135,7 +137,7 @@ func New(options Options) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
-	client := &Client{options: options, retryBudget: rate.NewLimiter(retriesPerSecond, maxRetryBurst), latencies: &latencies{
+	client := &Client{options: options, retryBudget: rate.NewLimiter(retriesPerSecond, maxRetryBurst), hedgeBudget: &hedgeBudget{}, latencies: &latencies{
 		acknowledgement: latencyEstimator{initialDelay: minHedgeDelay},
 		submission:      latencyEstimator{initialDelay: DefaultHedgeDelay},
 		read:            latencyEstimator{initialDelay: DefaultHedgeDelay},

@@ -110,7 +110,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				watched.failedAt.Store(new(time.Now()))
 			}
 			target := c.selectCoordinator(states)
-			if target == nil {
+			if target == nil || !c.hedgeBudget.tryAddAttempt(states) {
 				timer.Reset(retryDelay)
 				continue
 			}
@@ -140,6 +140,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				}
 				result.target.successCounts[r.kind].Add(1)
 				c.recordLatencies(r, result.progress)
+				c.hedgeBudget.recordSuccess()
 				return &Response{Body: result.Body, URL: result.URL, AttemptCount: attemptCount, ServerTiming: result.ServerTiming}, nil
 			}
 			if ctx.Err() != nil {

@@ -262,3 +262,36 @@ func TestSharedClientHedgesAWaitForASiteButNoOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestThirdAttemptNeedsATokenWhileTwoCoordinatorsRespond(t *testing.T) {
+	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
+		countAttempts := func(callCount int, latency time.Duration) (attemptCount int64) {
+			for _, server := range servers {
+				server.sendsHeartbeats.Store(true)
+				server.latency.Store(int64(latency))
+			}
+			submitQueries(t, apiClient, callCount)
+			for _, server := range servers {
+				attemptCount += server.queryCount.Swap(0)
+			}
+			return attemptCount
+		}
+		if attemptCount := countAttempts(1, 2*time.Second); attemptCount != 2 {
+			t.Errorf("a new client's slow call made %d attempts, expected 2", attemptCount)
+		}
+		countAttempts(9, usualLatency)
+		if attemptCount := countAttempts(5, 2*time.Second); attemptCount != 11 {
+			t.Errorf("after 10 successes, 5 slow calls made %d attempts, expected 11", attemptCount)
+		}
+	})
+}
+
+func TestCallWithoutATokenLeavesTwoCoordinatorsThatFallSilent(t *testing.T) {
+	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
+		servers[0].isPaused.Store(true)
+		servers[4].isPaused.Store(true)
+		if duration := submitQueries(t, apiClient, 1); duration > client.DefaultHedgeDelay+2*usualLatency {
+			t.Errorf("the call took %v, expected at most %v", duration, client.DefaultHedgeDelay+2*usualLatency)
+		}
+	})
+}
