@@ -98,6 +98,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [One failure detector](failure-detector.md) | current |
 | [Why queries wait while a region is down](outage-waits.md) | current |
 | [A running site that the store keeps from attaching](slow-attach.md) | current |
+| [A third of the sites restart together](mass-restart.md) | current |
+| [What the slowest queries and consultations wait for](narrow-profiles.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |

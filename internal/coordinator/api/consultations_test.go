@@ -23,11 +23,11 @@ type gatheringBackend struct {
 }
 
 func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
-	if record, err := b.Get(ctx, query.ID); err == nil {
-		return record, nil
-	}
 	if query.OnStart != nil {
 		query.OnStart()
+	}
+	if record, err := b.Get(ctx, query.ID); err == nil {
+		return record, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, query.Timeout)
 	defer cancel()
@@ -98,5 +98,15 @@ func TestLoserOfARaceSavesNoDerivedID(t *testing.T) {
 		synctest.Wait()
 		f.expect(http.StatusOK, f.gateway, postConsultation, formatQuery("q", "V600E"), `"is_incomplete":false`)
 		<-done
+	})
+}
+
+func TestConflictingIDSavesNoDerivedID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatheringFixture(t, func(backend.Query) time.Duration { return 0 })
+		f.expect(http.StatusOK, f.gateway, "POST /v1/queries", formatQuery("q", "V600E"))
+		f.expect(http.StatusConflict, f.gateway, postConsultation, formatQuery("q", "V600K"))
+		synctest.Wait()
+		f.expect(http.StatusOK, f.gateway, postConsultation, formatQuery("q", "V600E"), `"is_incomplete":false`)
 	})
 }

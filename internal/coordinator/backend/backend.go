@@ -41,7 +41,7 @@ type Query struct {
 	Timeout time.Duration
 	// Phases is nil, or holds the durations before PhaseAdmission. Submit sets the others before it returns.
 	Phases *timing.Phases
-	// OnStart may be nil. Submit calls it at most once, when the query is admitted and the store has no answer under its id.
+	// OnStart may be nil. Submit calls it at most once, when it has asked the sites. The store may still have an answer under the id.
 	OnStart func()
 	// MaySave is nil, or is closed once a new answer may be saved.
 	MaySave <-chan struct{}

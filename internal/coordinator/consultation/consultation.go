@@ -37,7 +37,7 @@ type Request struct {
 	HasAllEndpoints bool
 	// HasFixedLevel keeps a profile at regimen level from being asked at class level too.
 	HasFixedLevel bool
-	// ExactStarted may be nil. It is closed if the exact query is within all limits and its id is unused.
+	// ExactStarted may be nil. It is closed if the exact query is within all limits. Fetch must then save no further query before the exact one.
 	ExactStarted <-chan struct{}
 }
 
@@ -146,7 +146,7 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 		defer close(exactEnded)
 		exact, err = b.fetchPart(ctx, request.QueryID, request.Interpretation.Profile)
 	}()
-	// The further queries start no earlier, so that a refused or conflicting id saves nothing under its derived ids.
+	// The further queries start no earlier, so that a refused query asks no site.
 	asked := request.Interpretation.Profile
 	select {
 	case <-request.ExactStarted:

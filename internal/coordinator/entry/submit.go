@@ -101,6 +101,9 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	} else {
 		q.Demand = e.stateDemand(q)
 		e.runLocked(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
+		if q.OnStart != nil {
+			q.OnStart()
+		}
 		startError = e.confirmRoster(ctx, q)
 	}
 	switch existing, err := write.AwaitExisting(ctx); {
@@ -112,9 +115,6 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
 	q.startPhase(timing.PhaseGather)
-	if q.OnStart != nil {
-		q.OnStart()
-	}
 	closedBy, err := e.awaitClose(ctx, q, notified)
 	if err != nil {
 		return nil, err
