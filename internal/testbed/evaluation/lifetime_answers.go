@@ -13,7 +13,7 @@ import (
 )
 
 // outcomeIntervalFactor times as many queries as LifetimeOptions.SampleInterval have one gather with outcomes, which takes far longer.
-const outcomeIntervalFactor = 50
+const outcomeIntervalFactor = 25
 
 // The events of one query.
 const (

@@ -73,7 +73,15 @@ type replyChooser func(index int, demand withholding.Demand) *evidence.Reply
 // runUnspentGather is runGather for sites that have paid for no packet and have no limit.
 func (n *withholdingNetwork) runUnspentGather(q *query, demand withholding.Demand, faults []fault) withholdingGather {
 	return n.runGather(q, demand, faults, func(index int, demand withholding.Demand) *evidence.Reply {
-		return (&siteBudget{limit: math.MaxUint32}).chooseReply(&q.replies[index], demand, n.sites[index].CaseCount, q.coarseBounds[index])
+		complete := &q.replies[index]
+		if complete.State != evidence.Included {
+			return complete
+		}
+		site := newUnspentSite(int(complete.Packet.PatientCount), n.sites[index].CaseCount, q.coarseBounds[index])
+		if action, substitute := demand.ChooseAction(&site); action != withholding.ActionSend {
+			return new(substitute)
+		}
+		return complete
 	})
 }
 
@@ -267,8 +275,6 @@ func (n *withholdingNetwork) addResults(options *Options, report *Report) {
 	addRow("send all", &standardScenario, false)
 	score := addRow("withhold", &standardScenario, true)
 	report.requireAtMost("queries with a second round trip, %", score.secondRound.computePercent(), maxSecondRoundPercent)
-
-	n.addAgingTable(options.Seed, report)
 
 	rates := report.addTable("Ranked rates minus those of all packets, in points, in answers with a withheld packet", "small sites", "rates", "mean", "mean distance", "1st percentile", "99th percentile")
 	for _, name := range []string{"as generated", "with opposite outcomes"} {
