@@ -119,7 +119,7 @@ func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.Ite
 	case wire.ItemBound, wire.ItemCoarseBound:
 		site.setBound(kind, data)
 	case wire.ItemReply:
-		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex, data) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
+		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
 			return
 		}
 		b.replies = append(b.replies, encodedReply{siteIndex, data})

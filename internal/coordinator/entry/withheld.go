@@ -39,9 +39,10 @@ func (r *routes) adjustDemand(demand withholding.Demand, now time.Duration) with
 	return demand.AllowForAbsence(absentBound, totalBound)
 }
 
-// isSuperseded reports whether an encoded reply to the request with requestIndex is no packet, and the site has been asked again since.
-func (s *siteInbox) isSuperseded(requestIndex int, data []byte) bool {
-	return requestIndex < int(s.firstRequestIndex) && (len(data) == 0 || evidence.PeekState(data) != evidence.Included)
+// isSuperseded reports whether the site has been asked again since the request with requestIndex.
+// Even a packet in reply to that one can be the outdated one, again.
+func (s *siteInbox) isSuperseded(requestIndex int) bool {
+	return requestIndex < int(s.firstRequestIndex)
 }
 
 // acceptWithheld returns an error if a site withholds a packet that q demanded. It ensures that no site is asked a third time.
