@@ -111,9 +111,9 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 		}
 	}
 	result := withholdingGather{inputs: inputs}
-	for {
+	for isFirstRound := true; ; isFirstRound = false {
 		decision, closedBy := g.TryClose(false)
-		result.isWaiting, result.canOmitStragglers = closedBy == "", !result.hasSecondRound && g.CanOmitStragglers(decision, closedBy)
+		result.isWaiting, result.canOmitStragglers = closedBy == "", isFirstRound && g.CanOmitStragglers(decision, closedBy)
 		revision := g.ReviseWithheld(decision)
 		if revision.IsEmpty() {
 			result.decision, _ = g.TryClose(true)
@@ -122,7 +122,7 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 		for _, index := range revision.RequestIndexes {
 			askSite(index, revision.Demand)
 		}
-		result.hasSecondRound = true
+		result.hasSecondRound = result.hasSecondRound || len(revision.RequestIndexes) > 0
 	}
 }
 
