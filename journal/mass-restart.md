@@ -18,3 +18,39 @@ The client's retry budget did not apply, because no coordinator failed, and beca
 
 On 32 cores, three alternating runs of 6,000 calls made 920 to 934 further attempts without the budget, and 517 to 543 with it. No call failed in either, and the latency of those 3 s did not change.
 The coordinators used about 8.5 cores in those seconds either way, against 3 before, so hedges are the smaller part of the cost of a wait.
+
+With 12 coordinators on one core, the failures of [a starved machine](field-layout.md#final-runs) were not reproduced: no call failed in three periods with the budget and three without.
+Beside a full test run, 6, 74 and 0 calls failed with it, and 0, 1 and 0 without. The median was already high before the first period and varied between them, so that run shows no gain, and does not exclude a loss.
+
+## The cost of a start
+
+The 133 starts take about 70 CPU-seconds, which keeps 9 of 16 cores busy for 8 s. The store's CPU does not rise, so the guess that store calls matter was wrong.
+
+| part | share of the 16 cores, in 6 s |
+|---|---|
+| `encoding/gob` reads the version as one message, into a buffer that grows in steps of 10 MB | 13% |
+| it decodes the rows by reflection | 13% |
+| the index | 7% |
+| decryption and the hash | 4% |
+| moving the heap to huge pages | 7% |
+
+The first two are waste, about 60% of a start. Removing them takes another file format or a decoder of our own. Neither was built: a site of 85 MB starts in 0.8 s on its own machine.
+
+The harm comes from sharing the processors, so the load and the move to huge pages now run on a thread with a nice value of 10.
+Nice 19 was not tried. On a host that stays saturated it would keep a site offline for a minute, which turns load into escalations.
+The restarts below alternated within four runs on 16 cores, and other programs used the rest of the machine. Those of the third run also had a full test run on the same cores.
+
+| priority | failed calls of each restart, by run |
+|---|---|
+| usual | 0, 0; 363, 69; 277; 0, 11 |
+| low | 0, 0; 0, 0; 51, 20; 0, 0 |
+
+On 32 idle cores no call failed and none got 503, with or without the changes, in three alternating runs. There the low priority has a cost, because the slow calls of the return come about 2 s later:
+
+| | calls over 300 ms during the return | p99 ms from 4 s after the starts |
+|---|---|---|
+| before | 102, 50, 93 | 222, 192, 228 |
+| after | 99, 98, 75 | 460, 422, 444 |
+
+On 16 cores, groups of such slow calls had no reason to wait, and ended together. Probably each site that attached prolonged their first round.
+A later change keeps a site that returns during a query `offline` in it, and those groups did not recur.

@@ -42,7 +42,13 @@ func (s *site) requestReconcile() {
 
 func (s *site) runReconciliations(ctx context.Context) {
 	s.reconcileMutex.Lock()
-	_ = s.loadHead() // overlaps the first dial; reconcile repeats it and reports an error
+	// The load overlaps the first dial, and yields to the running nodes of a shared host. reconcile repeats it and reports an error.
+	runAtLowPriority(func() {
+		_ = s.loadHead()
+		if s.ownsProcess {
+			hugepages.CollapseHeap()
+		}
+	})
 	s.reconcileMutex.Unlock()
 	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	var lastWarning string
