@@ -21,6 +21,8 @@ The coordinators used about 8.5 cores in those seconds either way, against 3 bef
 
 With 12 coordinators on one core, the failures of [a starved machine](field-layout.md#final-runs) were not reproduced: no call failed in three periods with the budget and three without.
 Beside a full test run, 6, 74 and 0 calls failed with it, and 0, 1 and 0 without. The median was already high before the first period and varied between them, so that run shows no gain, and does not exclude a loss.
+The simulation, whose clients never hedge, does reproduce them: coordinators of one region in five that take 2 ms for each message fail 1 to 13% of the queries.
+So hedges are not their cause. With 3 to 15 ms, none failed, probably because such a relay is soon overdue and the backup region takes over.
 
 ## The cost of a start
 

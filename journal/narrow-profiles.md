@@ -45,6 +45,8 @@ Three alternating runs of 30 s at 200 a second, on 32 cores, with seed 8231:
 | before | 281, 275, 276 | 1,043, 1,026, 1,038 | 71, 68, 69 | 0, 3, 1 |
 | after | 263, 256, 262 | 990, 988, 1,030 | 66, 61, 65 | 3, 3, 2 |
 
+Three incomplete ones of 9,100 were traced on 16 cores. One had two successive waits for a paused site. In two, a further query failed at once during a burst, probably for lack of credit.
+
 The price is that a consultation with a conflicting id asks the sites for its other endpoints too. It still saves nothing.
 
 Two further steps were not built. Saving the other endpoints beside the exact answer would gain about 45 ms, but the loser of a race on the id would take the derived ids.
