@@ -66,7 +66,7 @@ func newCluster(test testing.TB, nodeCount int) *testCluster {
 	for _, peer := range c.peers {
 		logger := slog.New(slog.NewTextHandler(test.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 		c.nodes = append(c.nodes, &testNode{
-			options:  Options{Name: peer.Name, Nodes: c.peers, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), Logger: logger},
+			options:  Options{Name: peer.Name, Nodes: c.peers, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), Logger: logger, CacheBytes: getCacheBytes(test)},
 			endpoint: c.newEndpoint(transport.RoleStore, peer.Name), stop: func() {},
 		})
 	}
@@ -263,4 +263,12 @@ func (c *testCluster) setRegister(client kv.Client, key, data string) {
 	c.test.Helper()
 	_, err := kv.UpdateRegister(c.newContext(testTimeout), client, key, func([]byte) ([]byte, error) { return []byte(data), nil })
 	require.NoError(c.test, err)
+}
+
+// getCacheBytes returns the default for a benchmark. The tests open hundreds of databases, whose filters would take 13 GB with it.
+func getCacheBytes(test testing.TB) int64 {
+	if _, isBenchmark := test.(*testing.B); isBenchmark {
+		return defaultCacheBytes
+	}
+	return 16 << 20
 }

@@ -70,12 +70,14 @@ func quoteScript(value any) []byte {
 func (b *tab) waitUntil(format string, arguments ...any) {
 	b.t.Helper()
 	expression := fmt.Sprintf(format, arguments...)
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
+	defer cancel()
+	for ; ; time.Sleep(pollInterval) {
+		isTrue, err := chromedp.Run(ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
 		if isTrue {
 			return
 		}
-		if time.Now().After(deadline) {
+		if ctx.Err() != nil {
 			b.t.Fatalf("timeout waiting for %s; last error: %v; page:\n%s", expression, err, b.evaluate(`document.body.innerText.replace(/\s+/g, " ")`))
 		}
 	}
