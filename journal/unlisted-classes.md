@@ -20,7 +20,7 @@ The demo was asked 297 queries by class: 33 cancer types and 3 endpoints, withou
 | option | suggestions | with a class that the type's regimen list lacks |
 |---|---|---|
 | before | 84 | 16, in 7 cancer types |
-| compare such a class, and escalate if it leads (the commit before this entry's) | 68 | 0 |
+| compare such a class, and escalate if it leads (commit c93c0af0) | 68 | 0 |
 | **unrank it, unless most patients received it; then escalate if it leads** | 81 | 0 |
 | a `use` for each cytotoxic class and cancer type | not built: the regimen lists already declare that, and a network can change them | |
 | give the generator a realistic mix | not built: it hides the fault, and changes the data of every benchmark | |
@@ -30,6 +30,21 @@ Always unranking would let a worse therapy lead in a subtype whose standard its 
 
 Five suggestions for colorectal cancer became escalations. In the one that was read, the set had been better only than an eligible `taxane` row, which is no comparison that a board makes.
 Method 3 has no objections, so it always unranks such a class.
+
+## The cost at 400 sites
+
+The choice was made on the demo's count alone, and the second wrong guess was that a minor row changes nothing else. `oncopool evaluate --seed 73019 --studies closing` showed otherwise:
+
+| option | answers with `missing_could_change_top`, target 9% | queries that wait | needless escalations |
+|---|---|---|---|
+| before | 6.9% | 0.43% | 0.030% |
+| compare, and escalate if it leads | 9.3% | 0.46% | 0.037% |
+| **unrank, unless most patients received it** | 10.6% | 0.46% | 0.036% |
+
+Both miss that target, and meet the ten others, so the one with more suggestions stayed. The causes are inferred from the code, and were not measured.
+A suggestion needs a significant difference among the eligible therapies, which these poor rows had often supplied, so more answers are now near that threshold.
+With the objection, a missing site could instead add a small row to the set, which had changed no status before.
+The two later runs also have the rules for ECOG 3 and 4, which the study's profiles do not state.
 
 ## Limits
 
