@@ -90,7 +90,6 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 
 // recordFirstResponse takes the latency and the load of a planned relay.
 func (m *Machine) recordFirstResponse(q *Query, sent *request, response *wire.Response, now time.Duration) {
-	sent.relay.recordResponseTime(now-sent.sentAt, now)
 	if response.ScatterID != 0 {
 		sent.relay.latency.Record(now-sent.sentAt-response.HoldTime, now)
 		if response.ScatterID > sent.relay.lastScatterID {

@@ -80,9 +80,6 @@ type RelayConn struct {
 	lastScatterID uint64
 	// wasResponsive is isResponsive when the routes were built.
 	wasResponsive bool
-	// isAvoided is set while the relay is slow, which it is until slowUntil, and most others are not.
-	isAvoided bool
-	slowUntil time.Duration
 	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
 	roundInterval, slack time.Duration
 	// startInterval is the length of the first rounds of a large network, until a response gives the actual one.

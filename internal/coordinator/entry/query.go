@@ -117,7 +117,6 @@ func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewR
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
 	m.lastQueryID++
-	m.updateAvoidedRelays(now)
 	planned := m.getRoutes(sites, now)
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
