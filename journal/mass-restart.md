@@ -23,6 +23,19 @@ With 12 coordinators on one core, the failures of [a starved machine](field-layo
 Beside a full test run, 6, 74 and 0 calls failed with it, and 0, 1 and 0 without. The median was already high before the first period and varied between them, so that run shows no gain, and does not exclude a loss.
 The simulation, whose clients never hedge, does reproduce them: coordinators of one region in five that take 2 ms for each message fail 1 to 13% of the queries.
 So hedges are not their cause. With 3 to 15 ms, none failed, probably because such a relay is soon overdue and the backup region takes over.
+A relay that is just over its capacity keeps responding to old requests, so it stays every entry's first choice until its queue exceeds the deadline.
+
+The commit "Route around a minority of slow relays" ranks a relay last among the responding ones for 3 s after a response that took 0.5 s beyond its round trip, if at most a quarter of the relays are that slow.
+The overloads below are 18,000 queries in 6 s to 400 sites on 16 cores of a busy machine, alternating with the rule switched off.
+
+| version | failed queries in the simulation, six seeds | failed in an overload, with; without |
+|---|---|---|
+| before | 7 to 81 of about 630 | |
+| at any load | 0 | 9,872, 9,356, 8,354; 7,535, 8,270, 7,584 |
+| only while the entry is not congested (that commit) | 0 | 3,275, 4,740, 5,668; 6,123, 2,091, 5,778 |
+
+The first version costs about 14% of the answers in an overload, probably because moving to a second relay splits the batches. The second shows no cost, within a wide variation.
+It was reverted because it came too late for the release's benchmarks and fault check, and it has not met real starved coordinators. Restoring it is the next step for this issue.
 
 ## The cost of a start
 
