@@ -96,3 +96,8 @@ The price: a holder that reaches the store but cannot be called no longer return
 
 The first version called each holder once. With a third of the replies lost, it refused 16 profiles too early in 2 of 3 runs. Calls are now repeated, and a holder whose lease
 is still in the register 500 ms after its surrender returns it itself.
+
+## A delegate without the store
+
+A fault record cut four coordinators off from the store while they still responded to their peers. Healthy coordinators then returned 503 for 17 queries, after waiting for the requester's count.
+By reading the code, they polled such a delegate until their timeout. A delegate whose read of the store is 0.5 s old now refuses the call, and the caller decides by itself. That fault was not recorded again.

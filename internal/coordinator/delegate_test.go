@@ -46,6 +46,26 @@ func TestSilentCoordinatorIsNoDelegate(t *testing.T) {
 	}
 }
 
+func TestDelegateWithoutTheStoreRefusesTheCall(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		delegate := c.coordinators[1]
+		delegate.limiter = quota.NewLimiter(c.ctx, c.store, config.RequesterLimits{})
+		callDelegate := func() error {
+			request := wire.AdmitRequest{Requester: "north/lee", ProfileKey: "profile"}
+			return c.coordinators[0].mesh.Call(c.ctx, delegate.mesh.Name, wire.KindAdmitProfile, request, &quota.Verdict{})
+		}
+		require.NoError(t, callDelegate())
+		c.store.pause()
+		time.Sleep(2 * time.Second)
+		if callDelegate() == nil {
+			t.Error("the delegate took the call, expected an error")
+		}
+		c.store.resume()
+		time.Sleep(time.Second)
+		require.NoError(t, callDelegate())
+	})
+}
+
 func TestOtherEntriesFindTheStandbyOfAKilledOne(t *testing.T) {
 	for name, layout := range map[string]topology{"direct": {regionCount: 4, sitesPerRegion: sitesPerRegion}, "tier": tieredLayout} {
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 	"tolvera.example/oncopool/internal/store/liveness"
 )
 
+// maxDelegateStoreDelay is the age of an unanswered read of the store from which a coordinator admits no profile for another.
+const maxDelegateStoreDelay = 500 * time.Millisecond
+
 // newMeshNode connects a mesh.Node to sockets until ctx is done. s must be complete before the node gets a topology.
 func (s *services) newMeshNode(ctx context.Context, witnesses liveness.Asker) *mesh.Node {
 	startedAt := time.Now()
@@ -74,6 +77,10 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	case kind == wire.KindProbePeers && wire.Unmarshal(payload, &names) == nil:
 		return s.entry.ListRespondingPeers(names), nil
 	case kind == wire.KindAdmitProfile && s.limiter != nil && wire.Unmarshal(payload, &admission) == nil:
+		// After an error the caller decides by itself. It would poll an undecided delegate until its timeout.
+		if delay := s.entry.Mirror.GetStoreDelay(); delay >= maxDelegateStoreDelay {
+			return nil, fmt.Errorf("the store has not responded to this delegate for %v", delay)
+		}
 		return s.limiter.TryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindSurrenderLease && s.limiter != nil && wire.Unmarshal(payload, &recall) == nil:
 		return s.limiter.SurrenderLease(recall), nil
