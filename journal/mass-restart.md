@@ -53,12 +53,15 @@ The first two are waste, about 60% of a start. Removing them takes another file 
 
 The harm comes from sharing the processors, so the load and the move to huge pages now run on a thread with a nice value of 10.
 Nice 19 was not tried. On a host that stays saturated it would keep a site offline for a minute, which turns load into escalations.
-The restarts below alternated within four runs on 16 cores, and other programs used the rest of the machine. Those of the third run also had a full test run on the same cores.
+The restarts below alternated within five runs on 16 cores, and other programs used the rest of the machine. Those of the third run also had a full test run on the same cores.
 
 | priority | failed calls of each restart, by run |
 |---|---|
-| usual | 0, 0; 363, 69; 277; 0, 11 |
-| low | 0, 0; 0, 0; 51, 20; 0, 0 |
+| usual | 0, 0; 363, 69; 277; 0, 11; 0, 0 |
+| low | 0, 0; 0, 0; 51, 20; 0, 0; 0, 0 |
+
+The fifth run had the final code, and the hedge budget in every restart. From 4 s after the kill until 14 s after the start, 26 and 73 of about 3,300 calls took over 300 ms at the low priority, against 419 and 411.
+The p99 was 281 and 367 ms, against 2,046 and 755.
 
 On 32 idle cores no call failed and none got 503, with or without the changes, in three alternating runs. There the low priority has a cost, because the slow calls of the return come about 2 s later:
 
@@ -68,4 +71,4 @@ On 32 idle cores no call failed and none got 503, with or without the changes, i
 | after | 99, 98, 75 | 460, 422, 444 |
 
 On 16 cores, groups of such slow calls had no reason to wait, and ended together. Probably each site that attached prolonged their first round.
-A later change keeps a site that returns during a query `offline` in it, and those groups did not recur.
+A later change keeps a site that returns during a query `offline` in it, and those groups did not recur. The runs on 32 cores were not repeated with it.
