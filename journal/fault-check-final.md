@@ -4,7 +4,9 @@
 
 Earlier checks each covered one change, on smaller networks and for a few minutes. A model that wrote none of the product recorded 400 sites with every new feature through 36 faults, and checked the record against the brief and the manual.
 
-**One promise broke.** After a short split of the network, entries kept healthy sites `offline`, and saved 34 escalations that the network's own fault had caused. Commit 1735c7e4 corrects that.
+**In [the last record](#the-last-record), of commit 14a0259e, the five promises held.** It missed the 3 s for 0.15% of the calls, and the minute for one follow-up. The other sections describe the earlier records.
+
+**In the first record, one promise broke.** After a short split of the network, entries kept healthy sites `offline`, and saved 34 escalations that the network's own fault had caused. Commit 1735c7e4 corrects that.
 A [repeat](#the-repeat) on the corrected code had no such escalation after the split, but one other, during an overload of almost three minutes whose cause is unknown.
 The processors were saturated in most periods, so the records say little about availability and nothing about the latency targets.
 
@@ -116,10 +118,11 @@ The catalog publishes that total, and it does not depend on the profile. The oth
 
 The check now accepts exactly that total, computed from the case files, and only in a region of which no site was heard. It passes on the recorded answer.
 It fails on four changed copies: with a bound of 4 in an unreached region, with twice the total there, and with 4 or the total at a late site of a reached region.
+A build whose catalog lists variants with two patients failed it in 45 of 79 answers, and the unchanged build in none of 673.
 
 | cause of a failed call | calls | when |
 |---|---|---|
-| Five coordinators refused admission. The client then stopped, with at least 1.5 s left. | 120 | six bursts of 1 to 3 s: after restarts and reconnections, and once without a fault |
+| Five coordinators refused admission. The client then stopped, with at least 1.5 s left. | 120 | six bursts of 1 to 3 s, one of them without a fault. The attestations of this record were not timed |
 | A paused or killed site counted as shed for over 2.3 s, in the hedges too. | 16 | within 2 s of such a burst |
 | The client chose only, or nearly only, paused or cut-off coordinators. | 9 | the split, and a pause of coordinators |
 | Four healthy coordinators waited for the check of a requester's limit. | 1 | the requester's first coordinator had lost the store |
@@ -127,13 +130,69 @@ It fails on four changed copies: with a bound of 4 in an unreached region, with 
 
 Five follow-ups took over 60 s. Four lacked 136 to 169 sites. By the code, an attempt was saved only if it heard all of those at once, and 1% of the sites were always paused.
 
+## The last record
+
+Commit 14a0259e ran all 36 faults with the new seeds 731906 and 731907: 143,794 answers from 660 s at 210 new ids a second. It had 26 cores, which were about 75% busy, and other programs used the remaining six.
+The second model wrote the additions to the scripts, and changed these conditions before the run:
+
+- Three groups of four sites were each the only holders of a variant. In 76 rounds, an officer paused one of them, two requesters asked with `follow_up`, and the operator revoked or blocked one of the two. The site was then enabled, in half of the rounds after a crash.
+- A Python call continued after its fifth attempt, with a backoff, until its 3 s had passed. The table gives both counts.
+- The checks of refusals and outdated replays followed the manual's new threshold, which is 75% of a limit instead of 85%.
+
+| promise | checked | result |
+|---|---|---|
+| One id has one saved answer, and a 404 after a 503 is final. | 566,345 requests; 11,204 ids with racing submissions | held |
+| A site counts once, and an answer is recomputed exactly. | the lists of every answer; 58,365 verified, and 228 in Python | held |
+| No budget is exceeded, and none falls. | 254,211 samples against 1,999,670 releases; 14 sites ran out | held |
+| There is no suggestion below the coverage. | every answer, and 8,760 against the case files | held |
+| Withheld bounds total at most 5%, and a rare profile has none. | 14,579 packets documents | held |
+| No patient id leaves a hospital, and no catalog shows a variant of two patients. | 8.6 GB of data; 346 answers on that variant | held |
+| A withdrawn or removed patient is in no later packet. | 302 withdrawals, 302 imports, 220,969 packets | held |
+| Two packets keep the guard's distance. | 214,896 patient sets from the case files, and 10,502 from the audit logs | held |
+| The network's own fault is never saved as an escalation. | 11,751 escalations for coverage | held; no healthy site was `offline` |
+| A follow-up is saved exactly once. | 8,383 follow-ups | held |
+| It is saved within 60 s of the return. | the same | median 3 s, p99 36 s; **missed once, at 67 s**, which included an outage of the store |
+| A revocation or a block holds everywhere within 5 s. | 76 of them, each asked at all 60 coordinators, of which a few were down; 58 again after a restart of all nodes | held |
+| It ends the requester's follow-up, also if an unblock follows. | 76 follow-ups | held; all expired, and the other requester's 76 were saved |
+| A paused site sends nothing, and a site refuses a denied requester. | 76 pauses, and 76 queries of denied requesters | held |
+| A clinician reads no packets, and no answer of another hospital. | 187 and 76 requests | held |
+| An auditor's read is logged. | 4,320 reads of packets and verifications | held |
+| A consultation returns saved answers, and a requester has at most 150 profiles. | 1,320 consultations; 16 requesters | held; the fewest profiles were 112 |
+| The sites confirm an answer. | 21 answers | no discrepancy |
+| Every call ends within 3 s. | 97,027 calls outside the loss of a store majority | **missed by 149**; by 414 if a Python call ends after five attempts, against 154 on 32 cores before |
+
+Each of 23 changes to this record failed its check. In a smaller network, a build whose follow-ups ignore a revocation failed that check.
+
+**Of the 149 failed calls, 144 were within 7 s of the start of a `verify --attest`.** Those periods held 15% of the calls, and 8,813 of the 9,026 refusals of admission.
+An attestation makes all 400 sites read their logs at once. They shared the coordinators' cores, which went from 77% to 100% busy for 3 s in the worst burst.
+No run without attestations was made, so this is a correlation. Sites on their own machines would not compete with the coordinators.
+
+| period in which the call ended | failed calls | during an attestation |
+|---|---|---|
+| two store nodes paused for a copy of their disks, just after a cut-off region had returned | 71 | 71 |
+| a region and its backup region cut off | 36 | 36 |
+| a region cut off by paths | 20 | 20 |
+| a store node on an empty disk, and the minute after it | 7 | 7 |
+| two regions killed | 6 | 6 |
+| a region cut off by nodes | 3 | 3 |
+| a rolling restart of the store | 1 | 1 |
+| nine coordinators paused | 3 | 0 |
+| the split | 2 | 0 |
+| the other 24 faults that leave a store majority | 0 | |
+
+**A rehearsal with 36 sites broke a promise, which commit 65209d66 corrects.** A site had saved a withdrawal when the store's majority was killed, so it could not publish and closed its streams.
+For 10 s after the store's return, 284 answers listed it as `offline`, and 5 escalated for that reason. The manual promises 503 there. [Slow attachment](slow-attach.md) has the correction.
+
 ## Wrong guesses
 
 - A consultation's answer seemed to differ from the saved one. It omits members with a zero value, and it can be the class-level answer, which has another id.
 - `promisecheck` rejected the documented `qualifiers` of a profile, which only a consultation's broader queries had.
+- The bursts of refusals seemed to follow restarts and reconnections, until the attestations were timed.
+- The first build with a leak in its catalog passed the check, because it had none: the site's index already omits a variant of two patients.
 - A rehearsal with 36 sites had the same split, and did not show the offline sites.
 - One proxy process between the commands and the namespaces ran out of file descriptors after 8 minutes. From then on most calls of the Go client and all attestations failed, so the Go client's failures say nothing about the product.
 
 ## Not checked
 
-The entry tier, the usual cohorts, power loss, mixed releases, token revocation, a rollback of the store's majority and the page. Each fault ran once. The scripts are not in the repository.
+The entry tier, the usual cohorts, power loss, clock jumps, packet loss, mixed releases, a change of definition, duplicate sites, OpenID Connect, the expiry of a follow-up after seven days, a rollback of the store's majority and the page.
+Each fault ran once in a record, and no record covers a commit after 14a0259e. The scripts are not in the repository.
