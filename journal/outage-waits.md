@@ -57,5 +57,25 @@ Runs at 400 sites and further seeds found three more. Each has a test in the sim
 | Queries waited up to 2 s for sites that were still paused after their coordinators had resumed. | Each coordinator's outdated presence lasts about 1.2 s, and two in turn exceeded the 2 s that were allowed. | Each returning relay gets those 2 s. |
 | A query that began just before a site attached took a further round trip, or got 503. | The site was offline at the start, and online at the first survey. | A site that was offline at any time of a query stays so for it. This replaces the rule in the table above, which began at the first survey. |
 
-**Kept.** A site that resumes in about the last 0.2 s of a wait has a backlog, so the query gets 503, as promised for any needed site with one. That was 5 of 28,800 calls, whose hedges were answered.
+**Kept.** A site that resumes just as a wait ends has a backlog, so the query gets 503, as promised for any needed site with one. That was 5 of 28,800 calls, whose hedges were answered.
 Counting it as late would save an escalation where the retry gives figures.
+
+## On real processes
+
+Three alternating runs on 32 idle cores compared commit 65a74096 with the same commit without these changes. Each run has eight faults, and [Performance](../docs/performance.md#failures-at-the-peak) has the new rows.
+
+| over the 24 faults | without | with |
+|---|---|---|
+| 503s at healthy coordinators, by run | 22, 11, 5 | 4, 3, 4 |
+| failed calls, all while two regions were paused | 2 | 1 |
+| highest median while a region is down | 241 ms | 205 ms |
+| faults with a p99 of at most 300 ms | 2 | 4 |
+| the same without the queries that need a paused site; the highest | 15; 630 ms | 21; 363 ms |
+| queries over 300 ms that need a paused site | 2,867 | 2,905 |
+
+The waits did not fall, as the floor predicts. The 11 remaining 503s and the failed call were not traced. In five faults the first 503 came at the same tenth of a second with and without the changes,
+which fits the end of a pause. In the traced cases one relay had reported a timeout, and another reported `shed` within about 60 ms of the site's return.
+Either the site deferred the request, or it had caught up with newer ones. Three scenarios in the simulation, with 1,000 waiting queries each, did not reproduce that.
+
+The slow saves at a store node's return remain. In three such returns on 32 cores, 5, 1 and 7 of about 2,100 queries exceeded 300 ms outside the gather.
+A refusal that also promises under the new vector would save 40 ms of the further 120, and so stay within 300 ms, but it changes the store's protocol and needs a new model.
