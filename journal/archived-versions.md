@@ -32,6 +32,19 @@ The imported courses stay, because they are small and the history checker reads 
 
 A site that had rebuilt its version kept the history in memory while it served, and decoded it again for each catalog. It now does neither.
 
+## Sixty real imports
+
+The table above extrapolates. A running site of 20,000 patients then took 60 real monthly imports, with 2,000 queries before each.
+
+| import | 2 | 12 | 24 | 36 | 48 | 60 |
+|---|---|---|---|---|---|---|
+| evidence directory, MB | 31 | 151 | 312 | 488 | 678 | 883 |
+| its newest version, MB | 20 | 23 | 28 | 32 | 36 | 40 |
+| the import's CPU-seconds, on busy cores | 7.7 | 9.0 | 9.8 | 10.4 | 12.1 | 12.7 |
+
+An import adds 0.54 to 0.57 KB for each patient, in the first year and in the last. The step grows from 11 to 17 MB only because the cohort grows by 58%.
+The audit log took 9 MB and the ledger 4 MB, and the audit export ran, with 145,683 lines.
+
 ## The cost of an import
 
 The guess was that a later import costs 40% more than the first because it enumerates the previous version again. A profile at 100,000 patients shows several causes:

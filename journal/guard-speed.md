@@ -66,3 +66,31 @@ When nine builds started at once, a first import took 29 s with them and 21 to 2
 The suspected `listRetired` is not the cause: a pruned import retires under 10,000 releases. It matters only with the whole history.
 A whole import afterwards took 78 CPU-seconds, under another load, so these gains are below the machine's noise. Compiled code that is faster gains nothing, which suggests that cache misses decide.
 A gain of a fifth needs fewer passes. The version could store where its sent packets are, which would remove the fourth row, and the blocks could be proposed in the pass that matches the sets.
+
+## Dry runs, and a second look at the later import
+
+A fault script gives a dry run of 200,000 patients 60 s on one core. It had begun to exceed that, which was a regression: the dry run ran the whole guard, and the guard has four times the profiles of the previous release.
+Nothing in its report, and no check, reads the guard's result. The checks now precede the guard, so a refused export is reported early too.
+
+| dry run of the next month's export, on busy cores | CPU-seconds |
+|---|---|
+| the previous release; one thread, beside the last row | 23.9, 23.5, 26.0 |
+| before; several threads | 80.7 |
+| **without the guard;** one thread | 10.1, 9.9, 9.8 |
+
+The real import is unchanged, and **still misses its 60 CPU-seconds**. A profile of the second row, by stage:
+
+| stage | % |
+|---|---|
+| matching and summarizing the sets | 25 |
+| the sequential decisions | 23 |
+| blocks and exclusions | 23 |
+| the previous version's sent packets | 10 |
+| reading the export and the previous version, and comparing them | 9 |
+| garbage collection | 3 |
+
+No source line has over 8% of the guard's time, and the first is the cache misses of gathering rows. Three passes match some queries again, for 2.0, 1.6 and 1.0 of its 64 s.
+Caching those, and a later garbage collection, might gain 5 s of the 18 that are needed. None was built.
+
+Enumerating only the profiles that the audit log names would remove most of the fourth row, and is wrong. A packet that was sent for one profile can still be current for another,
+which was never asked, after the first has grown. The history would lose it.
