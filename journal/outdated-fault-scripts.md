@@ -5,14 +5,14 @@ A model that wrote none of the changes reviewed both kinds.
 
 ## Scripts
 
-On commits 7869918e to 1735c7e4, 173 of the 182 scripts for earlier faults passed. So did the 20 cluster scripts, the 8 deployment scripts, and every clinical, input, report and CDS Hooks case.
-Each outdated script was run again with only the adaptation below.
+On commit ee5ec34c, 175 of the 182 scripts for earlier faults passed in one run. So did the 20 cluster scripts, the 8 deployment scripts, and every clinical, input, report and CDS Hooks case.
+The other seven are outdated. Each outdated script was run again with only the adaptation below.
 
 | script | why it fails | adaptation | result | the project's test |
 |---|---|---|---|---|
 | `imports/dashed-short-year-is-refused-despite-order` | An export without deaths withholds `alive_12m`, also in the control | `deaths_complete = true` | passes | `TestPositionOfAShortYearIsNotGuessed`, with the same dates |
 | `imports/regimen-therapy-misses-one-row-per-drug` | the same | the same | passes | `TestOneRowPerDrugCountsForARegimenTherapy`, with the same rows |
-| `record/consultation-deadline` | Method 4 suggests nothing for 9 against 8 responders of 20 | any status is accepted | passes in 2.71 s | `TestBroadenedConsultationMeetsTheDeadlineDespiteASlowSite` (new) |
+| `record/consultation-deadline` | Method 4 suggests nothing for 9 against 8 responders of 20 | any status is accepted | passes | `TestBroadenedConsultationMeetsTheDeadlineDespiteASlowSite` (new) |
 | `record/unflagged-small-site` | With all sites, method 4 has no leader | that is accepted | passes: the late sites are awaited, and the answer without them is flagged | `TestSmallSitesThatOutweighTheirPatientsAreFlaggedAndAwaited` (new; the earlier test runs method 3) |
 | `store/restore-reverts-definition` | Without the retired therapy, no other one is suggested | unranked rows are read too | passes | `TestRestoreKeepsTheDefinition` |
 | `stress/import-saves-escalations` | The control's profile has no clear benefit. The query also restarts the guard, after which the import needs about 70 s of the script's 60 | any answer with all sites is accepted, and the import may take 400 s | passes, but its query now precedes the hold, which only the next script meets | `TestHoldDelaysFirstReleasesUntilTheImportEnds` and `TestSiteThatDefersEveryRequestNeverTimesOut` |
@@ -33,10 +33,21 @@ A second model, which wrote neither the changes nor those tests, put each script
 
 `stress/restart-during-import-saves-escalations` is not outdated either. It allows 60 s for a dry run of 200,000 patients on one core, which took 63 CPU-seconds. It passes unchanged since a dry run skips the guard.
 
+`clients/consultation-misses-deadline` failed once, on commit fb7063f8 and a saturated machine: 4 of 40 consultations took up to 4.79 s. In 24 repeats with that binary none took over 2.64 s.
+Every wait of a consultation is under one deadline, which suggests a stall of the process, but the cause was not established.
+
 `network/calls-fail-after-heal` passed in one review and failed in the next. That was a [regression](early-refusal.md#the-end-of-a-partition) which it finds in only some runs, and is fixed.
 
 In `record/import-hold-escalation` the site of 200,000 patients took 18.4 s from writing its version to the import's end, and 48 of 73 queries got no answer.
 Release 26a3691 took 6.4 s, with 17 of 24. That is one run each, on a loaded machine.
+
+The same commit passed the other checks of a release:
+
+| check | result |
+|---|---|
+| A network of 26a3691 with 23 nodes upgrades by the manual at 25 queries/s, with one rollback | All 1,900 calls were answered within 0.18 s, and 2,764 answers read identically. Packets, withdrawals and tokens were unchanged. Budgets were too until `raise-version`, after which the new sections cost points |
+| The demo from a fresh clone, from the release archive, and installed from a clone of a local git URL | Each ran on 2 cores |
+| 407 respellings of 8 sample files, for seven readers | None was misread. A board list is refused if its line is written `1E+00` |
 
 ## The first release's patches
 
