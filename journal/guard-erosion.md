@@ -57,6 +57,10 @@ It would also need a switch by format, because a site repeats its logged rebuild
 The study's figures from the second year on describe other packets than the first year's. Past 85% of its limit a site withholds every small packet of a common profile,
 so 9,000 matches a month remain of 690,000. Those are of rare profiles, and 58 to 65% are retained.
 
+Sites now withhold from 75% of their limits, and the study has sites of 60,000 patients. Its worst month over all sites is 73% with ordinary panels.
+The earlier 58% let a site of 20,000 near its limit stand for all larger ones. The guard itself has not changed.
+No further design was tried: the oracle's gain and that of omitting an old patient add up to about 80%, even if they are independent.
+
 ## Evidence that the distance holds
 
 `TestSentPacketsKeepTheirDistance` sees only the replies on the wire. Each patient has a drug and outcome of their own, so the counts show who is in a packet.

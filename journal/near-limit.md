@@ -56,3 +56,60 @@ A site says with its bound which second request it would pay for. Otherwise ever
 
 A repeated packet states the last evidence version that changed anything, so that the number for a profile never falls. For an older, paid packet that would claim counts which the version does not have,
 and the simulation's checker reported it at once. The version that first held it could fall. It now states the last version in which it was the profile's packet.
+
+## Dense panels over five years
+
+The options above were chosen with the model of scaled-down limits, which is now removed. The threshold of 85% has become 75%.
+
+### The earlier figures were artefacts
+
+The five-year study had reported 8 to 10% of budget escalations with dense panels, and up to 14% of second round trips with ordinary ones. Its network stage had four faults:
+
+- A site of 6,000 or 20,000 patients stood for all larger ones.
+- No site replayed, so every grown packet of a popular profile was a refusal.
+- Second requests cost nothing. Letting them spend the reserve would have shown no escalation at all, however many points that took.
+- A review that only listed sites as refusing counted as a second round trip.
+
+The stage now follows a sample of profiles through all 60 months, with a ledger for each site. Its first version ignored the floors of `after` and `ecog`, and spent twice as much as a simulated site of 20,000 patients.
+With them it spends 68% in a year, against 71%. Sites of 6,000 still spend 75% against 57%: with 2% of the sites offline at random, some request for each popular profile meets an outage, in which they are not minor.
+The single sites' model has no outages.
+
+### Options
+
+A faster copy of that stage screened the rules, with one seed. It charged 1.2 or 1.25 times each cost, to match a dense site of 60,000 patients.
+The thresholds are the shares of the limit up to which a site pays on a first request for small packets; for packets of 11 to 30; and on a decisive second request.
+
+| thresholds | replays packets of 11 to 30 | dense: escalations, mean; worst month, % | ordinary: second round trips, worst month, % |
+|---|---|---|---|
+| 85; 95; 95, as before | no | 0.23; 0.71 | 0.55 |
+| 85; 97; 97, which only spends part of the reserve | no | 0.21; 0.65 | 0.55 |
+| 85; 95; 98, and 60 for packets of 3 or 4 | no | 0.08; 0.53 | 0.53 |
+| 85; 95; 98 | yes | 0.07; 0.51 | 0.53 |
+| 70; 95; 98, and 50 for packets of 3 or 4 | no | 0.07; 0.47 | 0.74 |
+| the same | yes | 0.03; 0.34 | 0.84 |
+| 70; 95; 98 | yes | 0.03; 0.38 | 0.85 |
+| that, and a second request asks for 1.5 points more coverage than it needs | yes | 0.09; 0.45 | 0.80 |
+| 50; 85; 97 | yes | 0.03; 0.40 | not run; 2.8 with dense panels |
+
+A smaller reserve gains almost nothing, because routine packets take whatever it frees. What helps is a range that only decisive packets may use, and replays, which slow the routine spending.
+A separate threshold for the costliest packets gains little, and the margin loses. Those two were throwaway edits of a few lines, and are not committed.
+
+**Chosen: 75; 90; 95, with replays.** It was not among the screened rows. It keeps the reserve at 5%, because the model imports monthly and a site that imports once a year gets no points in between.
+A site can now refuse a packet that it would pay for on a second request, so the entry also asks again for the site coverage, the largest packets first.
+
+| the study's own network stage, from dense sites of 2,000, 6,000 and 60,000 patients | escalations in the worst month of years 2; 3; 4; 5, % | their mean | some site refuses, worst month |
+|---|---|---|---|
+| the earlier rule | 0.23; 0.49; 0.58; 1.03 | 0.34 | 13 |
+| **the chosen rule** | 0; 0.03; 0.42; 0.86 | 0.20 | 42 |
+| that, and 3 more points a year for each patient, from year 2 | 0; 0; 0.002; 0 | 0 | 4 |
+
+The last row is an edit of the model's limits. With the site of 20,000 patients too, the chosen rule gives the documented 0.001; 0.24; 0.60; 1.06, so these figures depend noticeably on the calibration.
+
+**The target of 0.1% stays missed with dense panels.** The rule delays the escalations by over a year, and three times as many answers list a refusing site in the end.
+Sites of about 28,000 to 45,000 patients run out first. They have 3 to 10 matches for the first-seen profiles of 1,000 to 5,000 patients, and such answers cannot reach their coverage without about half of those packets.
+That demand exceeds the limit's growth, so no screened order of spending lasted five years. Only more points did.
+
+### A late copy of an outdated packet
+
+The cluster test of the reserve failed in about one run of six. The site's audit log showed that it had paid, yet the answer had the old packet.
+The first request had reached it through several relays. The entry ignored late copies of a bound or a refusal, but took a late packet as the reply to its second request. It now ignores every reply to an earlier request.

@@ -143,5 +143,4 @@ on the packet's size, and on whether the profile is new, was asked in an earlier
 The earlier bound was no bound. A single site near its limit withholds freely among others that pay. When all are near it, their bounds exceed the 5% together, and the entry turns them into refusals or asks again.
 With ordinary panels the sites stay under 95%, so they still pay for what is decisive, and nothing escalates. With dense panels the escalations go from 0 to 8% in month 28, when the site of 6,000 patients reaches its reserve.
 
-Two things are open. The run of the dense site of 20,000 patients was lost in month 31 when the machine ran out of memory, and that of 200,000 did not end, so smaller sites stood for the large ones.
-A decisive packet could also spend part of the reserve, which the dense sites hardly touch: they stay at 95.0 to 95.1% for over two years.
+That stage overstated both the escalations and the second round trips, and [has been replaced](near-limit.md#dense-panels-over-five-years).

@@ -23,7 +23,7 @@ type LifetimeOptions struct {
 	HistoryDirectory string
 }
 
-// DefaultLifetimeOptions takes about five CPU-hours.
+// DefaultLifetimeOptions takes about six CPU-hours.
 var DefaultLifetimeOptions = LifetimeOptions{
 	MonthCount: 60, DailyQuestionCount: 25_000, SampleInterval: 200,
 	SiteSizes: []int{2_000, 6_000, 20_000, 60_000, 200_000}, DenseSiteSizes: []int{2_000, 6_000, 20_000, 60_000}, CrashingSiteSizes: []int{20_000},
