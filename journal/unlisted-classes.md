@@ -46,6 +46,9 @@ A suggestion needs a significant difference among the eligible therapies, which 
 With the objection, a missing site could instead add a small row to the set, which had changed no status before.
 The two later runs also have the rules for ECOG 3 and 4, which the study's profiles do not state.
 
+The calibration and confounding studies gave the same figures for every target. In the privacy study of 60 sites, figures moved by up to 0.7 points, and the same four targets are missed.
+The studies of withholding, of noise, of privacy at 400 sites and of closing with small sites were not repeated.
+
 ## Limits
 
 The lists are model-labelled, and one regimen admits its class for a whole organ: `platinum` is still ranked in clear cell kidney cancer, because the list has it for rarer tumors.
