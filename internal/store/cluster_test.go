@@ -70,6 +70,12 @@ func newCluster(test testing.TB, nodeCount int) *testCluster {
 			endpoint: c.newEndpoint(transport.RoleStore, peer.Name), stop: func() {},
 		})
 	}
+	// The cluster stays reachable after its test, and the disks of all tests would take 4 GB.
+	test.Cleanup(func() {
+		for _, node := range c.nodes {
+			node.Server, node.stop, node.options.FileSystem = nil, nil, nil
+		}
+	})
 	return c
 }
 

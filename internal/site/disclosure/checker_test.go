@@ -18,6 +18,7 @@ import (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The checker otherwise spends a third of its time in the collector.
+	debug.SetMemoryLimit(2 << 30)
 	m.Run()
 }
 
