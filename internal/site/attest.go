@@ -48,10 +48,7 @@ func (s *site) attestQuery(ctx context.Context, request wire.AttestationRequest)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	source := archive.StatementSource{DataDirectory: s.cfg.DataDir, Versions: s.versions, IsAuditCurrent: s.getStatus().IsAuditCurrent}
-	var statement *attestation.Statement
-	var err error
-	// Every site reads its log at once, which must not delay the queries of the nodes that share its processors.
-	runAtLowPriority(func() { statement, err = source.BuildStatement(ctx, request) })
+	statement, err := source.BuildStatement(ctx, request)
 	if err != nil {
 		return wire.SignedStatement{}, err
 	}
