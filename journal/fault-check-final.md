@@ -183,6 +183,22 @@ No run without attestations was made, so this is a correlation. Sites on their o
 **A rehearsal with 36 sites broke a promise, which commit 65209d66 corrects.** A site had saved a withdrawal when the store's majority was killed, so it could not publish and closed its streams.
 For 10 s after the store's return, 284 answers listed it as `offline`, and 5 escalated for that reason. The manual promises 503 there. [Slow attachment](slow-attach.md) has the correction.
 
+## Attestations at a low priority
+
+Commit 2ccaca94 read the audit log for an attestation on a thread with nice 10, and repeated the last record with its seed. It also has the one later fix, in which a delegate without the store refuses its call.
+The run was no valid comparison: fault scripts and studies shared its cores, which were 82 to 93% busy instead of 75%. The median was 894 ms before the first fault, instead of 244.
+
+| subject | result of 136,002 answers |
+|---|---|
+| saved answers, double counts, budgets, coverage, withdrawals, patient ids | held |
+| calls outside the loss of a store majority | **3,465 of 96,135 failed** |
+| follow-ups over 60 s | **45** |
+| the network's own fault as an escalation | **1**: a running site that no fault had touched was `late` until the deadline |
+
+That query ran 2 to 5 s into an attestation of 16 s. A starved thread can stall a whole Go process, because it keeps its processor slot and delays the garbage collector's pauses.
+That would silence the site, but attestations ran for about a fifth of the time, so it is only a suspicion. Starvation of the site's process by the other load would look the same.
+The change was reverted, since it showed no gain and may have caused this. A starting site's load keeps its low priority, because that site does not serve yet.
+
 ## Wrong guesses
 
 - A consultation's answer seemed to differ from the saved one. It omits members with a zero value, and it can be the class-level answer, which has another id.
