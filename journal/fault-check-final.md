@@ -199,6 +199,11 @@ That query ran 2 to 5 s into an attestation of 16 s. A starved thread can stall 
 That would silence the site, but attestations ran for about a fifth of the time, so it is only a suspicion. Starvation of the site's process by the other load would look the same.
 The change was reverted, since it showed no gain and may have caused this. A starting site's load keeps its low priority, because that site does not serve yet.
 
+## After the revert
+
+Commit 3abc4a54 ran the same scripts and all 36 faults with the traffic seed 731911, on 32 cores with no other program: 145,375 answers. No safety check failed, no follow-up took over 60 s, and no escalation was the network's own fault.
+Outside the loss of a store majority, **30 of 98,268 calls failed**, or 141 if a Python call ends after five attempts. The deadline check of `promisecheck` counts 45. The probe variant had only 38 answers.
+
 ## Wrong guesses
 
 - A consultation's answer seemed to differ from the saved one. It omits members with a zero value, and it can be the class-level answer, which has another id.
