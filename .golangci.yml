@@ -72,7 +72,7 @@ linters:
               desc: only commands and tests import the testbed
         method-versions-read-no-clinical-rule:
           files:
-            - "**/internal/method/{evidence,document,pooling,tally,threshold,posterior,sensitivity,version1,version2,version3,version4}/*.go"
+            - "**/internal/method/{evidence,document,pooling,tally,threshold,posterior,sensitivity,version1,version2,version3,suggestion}/*.go"
             - "!$test"
           deny:
             - pkg: tolvera.example/oncopool/internal/method/vocabulary

@@ -18,7 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 const idSeparator = ":"
@@ -301,7 +301,7 @@ func newAdviceReplacer(exact client.Profile) *strings.Replacer {
 // laterSteps matches a finding of its context. The patients with that finding need not have the target. It reads no outcome.
 func isDominatedByOtherTarget(result *Result, laterSteps []definition.Relaxation) bool {
 	isCauseOfEscalation := func(warning client.Warning) bool {
-		return warning.Code == client.WarningFindingNeeded && strings.Contains(result.Answer.Headline, version4.DescribeUnstatedTarget(warning.Gene))
+		return warning.Code == client.WarningFindingNeeded && strings.Contains(result.Answer.Headline, suggestion.DescribeUnstatedTarget(warning.Gene))
 	}
 	matchesContext := func(step definition.Relaxation) bool {
 		return slices.ContainsFunc(step.Profile.Biomarkers, func(b client.Biomarker) bool { return slices.Contains(result.profile.Context, b) })

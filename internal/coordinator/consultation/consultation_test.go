@@ -10,7 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -42,7 +42,7 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Warnings = []client.Warning{{Code: outcome}}
 		case "unstated_target":
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: "no_clear_benefit"}}
-			answer.Headline, answer.Warnings = version4.DescribeUnstatedTarget("BRAF"), []client.Warning{{Code: client.WarningFindingNeeded, Gene: "BRAF"}}
+			answer.Headline, answer.Warnings = suggestion.DescribeUnstatedTarget("BRAF"), []client.Warning{{Code: client.WarningFindingNeeded, Gene: "BRAF"}}
 		case "rule_warnings":
 			answer.Ranking = []client.RankedTherapy{{Therapy: "taxane", PatientCount: amplePatientCount}}
 			answer.Warnings = eligibility.FindWarnings(tumor, definition.DefaultDefinition().ListAssessedRows(tumor), []string{"taxane"})

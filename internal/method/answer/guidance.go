@@ -3,8 +3,8 @@ package answer
 import (
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/method/version3"
-	"tolvera.example/oncopool/internal/method/version4"
 )
 
 func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) document.Guidance {
@@ -26,13 +26,13 @@ func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) d
 	return g
 }
 
-func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) version4.Guidance {
+func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) suggestion.Guidance {
 	names := listTherapyNames(inputs.Therapies)
-	return version4.Guidance{
+	return suggestion.Guidance{
 		RulesVersion: eligibility.RulesVersion, NotMatched: inputs.Profile.ListNotMatched(),
 		IsSingleStratum: inputs.IsSingleStratum, PatientBlock: inputs.PatientBlock,
-		Assessments: convertItems(assessments, func(a eligibility.Assessment) version4.Assessment {
-			return version4.Assessment{
+		Assessments: convertItems(assessments, func(a eligibility.Assessment) suggestion.Assessment {
+			return suggestion.Assessment{
 				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, Objection: a.FormatObjection(),
 				IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
 				ContinuedPartners: document.TherapySet(a.ContinuedPartners).ListNames(names),

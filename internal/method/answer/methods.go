@@ -4,10 +4,10 @@ import (
 	"fmt"
 
 	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/method/version1"
 	"tolvera.example/oncopool/internal/method/version2"
 	"tolvera.example/oncopool/internal/method/version3"
-	"tolvera.example/oncopool/internal/method/version4"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
 
@@ -15,15 +15,16 @@ import (
 const (
 	MethodVersion2 = version2.MethodVersion
 	MethodVersion3 = version3.MethodVersion
-	MethodVersion4 = version4.MethodVersion
+	MethodVersion4 = suggestion.MethodVersion4
+	MethodVersion5 = suggestion.MethodVersion5
 	// MethodVersion is the newest one.
-	MethodVersion = MethodVersion4
+	MethodVersion = MethodVersion5
 )
 
 // GetMethodVersion returns the newest method version that every node of a network with networkVersion can read.
 func GetMethodVersion(networkVersion int) int {
-	if networkVersion < 4 {
-		return MethodVersion3
+	if networkVersion < 5 {
+		return MethodVersion4
 	}
 	return MethodVersion
 }
@@ -38,10 +39,11 @@ type method interface {
 }
 
 var methodsByVersion = map[int]method{
-	version1.MethodVersion: version1.Method{},
-	version2.MethodVersion: version2.Method{},
-	version3.MethodVersion: version3.Method{},
-	version4.MethodVersion: version4.Method{},
+	version1.MethodVersion:    version1.Method{},
+	version2.MethodVersion:    version2.Method{},
+	version3.MethodVersion:    version3.Method{},
+	suggestion.MethodVersion4: suggestion.Method{},
+	suggestion.MethodVersion5: suggestion.Method{},
 }
 
 func findMethod(version int) (method, error) {

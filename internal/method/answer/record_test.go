@@ -18,7 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 )
@@ -205,7 +205,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
 		"8895bf93567ca4bb532a92bf656943feceaabf015ca0e561e07f6ad330b917b3": func(index int) []byte {
-			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
+			return answergen.DrawRecord(suggestion.MethodVersion4, 1, index).AnswerJSON()
 		},
 	} {
 		hash := sha256.New()

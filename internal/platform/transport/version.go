@@ -5,8 +5,8 @@ import "strconv"
 // The network versions that this release supports. Each has one protocol and one set of stored formats.
 // A release keeps the newest version of the release before it. See docs/upgrades.md.
 const (
-	OldestVersion = 3
-	NewestVersion = 4
+	OldestVersion = 4
+	NewestVersion = 5
 )
 
 // ListProtocols returns the ALPN names of the versions from NewestVersion down to oldestVersion.

@@ -13,9 +13,9 @@ import (
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/method/version1"
 	"tolvera.example/oncopool/internal/method/version2"
-	"tolvera.example/oncopool/internal/method/version4"
 )
 
 func drawQuery(seed uint64, index int) (random *rand.Rand, inputs *answer.Inputs, closedBy string) {
@@ -48,7 +48,7 @@ func DrawRecord(methodVersion int, seed uint64, index int) *answer.Record {
 			}
 		}
 	}
-	if methodVersion == version4.MethodVersion {
+	if methodVersion >= suggestion.MethodVersion4 {
 		return answer.NewRecord(inputs, drawVersion4Decision(random, inputs), closedBy)
 	}
 	decision := Decide(inputs, drawAssessments(random, len(inputs.Therapies), index))

@@ -10,7 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 var blockTypes = []string{"BLADDER", "BONE", "BOWEL", "BRAIN", "BREAST", "KIDNEY", "LIVER", "LUNG", "SKIN", `TYPE_"<é>"`}
@@ -38,7 +38,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		withholdPackets(random, inputs.Sites)
 		markOutdatedPackets(inputs.Sites)
 	}
-	guidance := version4.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
+	guidance := suggestion.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
 		inputs.Profile.Qualifiers, inputs.Profile.ContextCancerType = []string{"brain metastases"}, "LUAD"
 		guidance.NotMatched, guidance.PatientBlock = []string{"brain metastases", "prior therapy: therapy_2"}, choose(random, blockTypes...)
@@ -50,7 +50,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	// About one therapy in four queries has each of the rare properties.
 	isRare := func() bool { return random.IntN(4*len(query.Therapies)) == 0 }
 	for range query.Therapies {
-		assessment := version4.Assessment{
+		assessment := suggestion.Assessment{
 			Standing: choose(random, "eligible", "eligible", "eligible", "eligible", choose(random, "targeted", "off_target", "failed", "negative_predictor")),
 			Note:     choose(random, "", "", `A note on "R213*".`), UnstatedFinding: choose(random, "", "IDH1 or IDH2"),
 			IsMajoritySufficient: random.IntN(2) == 0, IsAddOn: isRare(), IsBackbone: random.IntN(3) == 0,
@@ -70,9 +70,10 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		}
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
-	decision := answer.NewDecision(new(version4.FitCache).Decide(&version4.Inputs{
-		SpansTissues: inputs.Profile.CancerType == "",
-		Sites:        query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
+	decision := answer.NewDecision(new(suggestion.FitCache).Decide(&suggestion.Inputs{
+		MethodVersion: inputs.MethodVersion,
+		SpansTissues:  inputs.Profile.CancerType == "",
+		Sites:         query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
 	}))
 	for range random.IntN(3) {
 		code := choose(random, "no_targeted_therapy", "resistance_variant", "prerequisite_unconfirmed", "unlisted_standard")

@@ -5,14 +5,14 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 // A packets document cannot represent every invalid packet, so such a packet would give an answer that no verifier reproduces.
 func TestVersion4PacketsAreValid(t *testing.T) {
 	for index := range 200 {
 		random, inputs, _ := drawQuery(1, index)
-		inputs.MethodVersion, inputs.Profile.Endpoint = version4.MethodVersion, profile.EndpointAlive
+		inputs.MethodVersion, inputs.Profile.Endpoint = suggestion.MethodVersion4, profile.EndpointAlive
 		drawVersion4Decision(random, inputs)
 		for _, packet := range evidence.ListPackets(inputs.Sites) {
 			if err := packet.Validate(); err != nil {

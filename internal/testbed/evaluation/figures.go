@@ -12,7 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/posterior"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 // answerView is one therapy's row in an answer, with the estimate that it was derived from.
@@ -20,7 +20,7 @@ type answerView struct {
 	isShown  bool
 	shown    document.Figures
 	estimate posterior.Estimate
-	offset   version4.Offset
+	offset   suggestion.Offset
 	// mayBeLowered and mayBeRaised report a rate that equals that of a larger row of an earlier or a later rank, so that it can stand for one beyond.
 	mayBeLowered, mayBeRaised bool
 	// selection is shared by the views of one answer.
@@ -35,7 +35,7 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	}
 	rows, sums := slices.Concat(decision.Ranking, decision.Unranked), summarizeInputs(inputs)
 	fit := posterior.Fit(sums)
-	offsets := version4.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
+	offsets := suggestion.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
 	selection := newSelectionView(inputs, decision, sums, fit)
 	for therapy := range views {
 		views[therapy] = answerView{estimate: fit.Estimates[therapy], offset: offsets[therapy], selection: selection}

@@ -8,7 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/posterior"
-	"tolvera.example/oncopool/internal/method/version4"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 // selectionView lets an observer invert the members of an answer that have no offset: the status, the leading set,
@@ -23,7 +23,7 @@ func newSelectionView(inputs *answer.Inputs, decision *answer.Decision, sums *po
 	constraints := posterior.Constraints{Partners: make([]document.TherapySet, len(inputs.Therapies))}
 	for therapy, assessment := range eligibility.AssessTherapies(inputs.Profile, inputs.Therapies) {
 		isBarredByPartner := slices.ContainsFunc(decision.Unranked, func(row answer.Row) bool {
-			return row.Therapy == inputs.Therapies[therapy].Name && row.Reason == version4.ReasonPartnerNotRanked
+			return row.Therapy == inputs.Therapies[therapy].Name && row.Reason == suggestion.ReasonPartnerNotRanked
 		})
 		constraints.Allowed.AddIf(therapy, assessment.Standing.IsRankable() && !isBarredByPartner)
 	}

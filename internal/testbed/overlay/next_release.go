@@ -4,9 +4,9 @@ package overlay
 const GreetingText = "greeting of the next release"
 
 // NextRelease stands for the release after this one. It adds fields, a message in each direction
-// of a site's stream, a setting, and a format of a site's state files that needs network version 5.
+// of a site's stream, a setting, and a format of a site's state files that needs network version 6.
 var NextRelease = []Patch{
-	{"internal/platform/transport/version.go", "NewestVersion = 4", "NewestVersion = 5"},
+	{"internal/platform/transport/version.go", "NewestVersion = 5", "NewestVersion = 6"},
 	{"internal/platform/wire/coordinator.go", "return varint.AppendBytes(buffer, gather.Body)", "return append(varint.AppendBytes(buffer, gather.Body), 7)"},
 	{"internal/platform/wire/coordinator.go", "type Presence struct {", "type Presence struct {\nAdded [2]int"},
 	{"internal/platform/wire/site.go", "type Registration struct {", "type Registration struct {\nAdded [2]int"},
@@ -19,5 +19,5 @@ var NextRelease = []Patch{
 	{"internal/node/node.go", `"starting", `, `"starting", "contact", shared.Network.Contact, `},
 	{"internal/site/datadir/datadir.go", "import (", "import (\n\"tolvera.example/oncopool/internal/platform/config\""},
 	{"internal/site/datadir/datadir.go", "const fileFormat = 2", "const fileFormat = 3"},
-	{"internal/site/datadir/datadir.go", "{fileFormat, value}", "{min(fileFormat, config.GetNetworkVersion()-2), value}"},
+	{"internal/site/datadir/datadir.go", "{fileFormat, value}", "{min(fileFormat, config.GetNetworkVersion()-3), value}"},
 }

@@ -15,10 +15,10 @@ func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
 		hasMethodVersion := func(expected int) bool {
 			return fmt.Sprint(s.SubmitQuery("--cancer-type LUAD").Method["version"]) == fmt.Sprint(expected)
 		}
-		if !hasMethodVersion(answer.MethodVersion3) {
-			s.T.Fatalf("an answer before raise-version does not have method version %d", answer.MethodVersion3)
+		if !hasMethodVersion(answer.MethodVersion4) {
+			s.T.Fatalf("an answer before raise-version does not have method version %d", answer.MethodVersion4)
 		}
-		s.WaitForOutput("network raise-version --dir cluster", "version is 4")
+		s.WaitForOutput("network raise-version --dir cluster", "version is 5")
 		if !harness.PollUntil(func() bool { return hasMethodVersion(answer.MethodVersion) }) {
 			s.T.Errorf("no answer after raise-version has method version %d", answer.MethodVersion)
 		}

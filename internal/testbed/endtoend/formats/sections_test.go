@@ -20,7 +20,7 @@ func TestStoredEvidenceGainsItsSectionsWithoutAnImport(t *testing.T) {
 		if !slices.ContainsFunc(before, lacksBlocks) {
 			s.T.Fatalf("the packets before raise-version are %+v, expected one that can gain a block", before)
 		}
-		s.WaitForOutput("network raise-version --dir cluster", "version is 4")
+		s.WaitForOutput("network raise-version --dir cluster", "version is 5")
 		var after []client.Packet
 		if !harness.PollUntil(func() bool { after = readPackets(); return !slices.ContainsFunc(after, lacksBlocks) }) {
 			s.T.Fatalf("the packets after raise-version are %+v, expected blocks", after)

@@ -1,4 +1,4 @@
-package version4
+package suggestion
 
 import (
 	"crypto/sha256"

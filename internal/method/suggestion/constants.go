@@ -1,4 +1,4 @@
-package version4
+package suggestion
 
 import (
 	"slices"
@@ -10,8 +10,11 @@ import (
 	"tolvera.example/oncopool/internal/method/tally"
 )
 
-// MethodVersion is the version of this package's answers.
-const MethodVersion = 4
+// The versions of this package's answers.
+const (
+	MethodVersion4 = 4
+	MethodVersion5 = 5
+)
 
 const (
 	// The only ranked therapy needs minLoneCourseCount courses, or the only row and minLoneShare of the patients, to be suggested.
@@ -39,8 +42,13 @@ const (
 	probabilityStepCount = 20
 )
 
-// methodJSON is the "method" member of an answer.
-var methodJSON = document.FormatConstants(MethodVersion, slices.Concat(posterior.Constants, sensitivity.Constants, []document.Constant{
+// methodJSONByVersion holds the "method" member of an answer.
+var methodJSONByVersion = map[int][]byte{
+	MethodVersion4: document.FormatConstants(MethodVersion4, slices.Concat(posterior.Constants, sensitivity.Constants, constants)),
+	MethodVersion5: document.FormatConstants(MethodVersion5, slices.Concat(posterior.Constants, sensitivity.Constants, constants)),
+}
+
+var constants = []document.Constant{
 	{Name: "min_contributing_sites", Value: tally.MinContributingSites},
 	{Name: "min_lone_courses", Value: minLoneCourseCount},
 	{Name: "min_lone_share", Value: minLoneShare},
@@ -53,7 +61,7 @@ var methodJSON = document.FormatConstants(MethodVersion, slices.Concat(posterior
 	{Name: "interval_z", Value: pooling.IntervalZ},
 	{Name: "max_offset_courses", Value: maxOffsetCourses},
 	{Name: "offset_z", Value: offsetZ},
-}))
+}
 
 // The standings to which the method responds. Any other one bars a therapy from the ranking, and is the reason of its row.
 const (

@@ -1,4 +1,4 @@
-package version4
+package suggestion
 
 import (
 	"encoding/binary"
@@ -113,7 +113,7 @@ func decide(endpoint string, assessments assessmentsByName, sites []evidence.Sit
 
 // newInputs treats every therapy without an assessment as eligible.
 func newInputs(endpoint string, assessments assessmentsByName, sites []evidence.SiteResult) *Inputs {
-	inputs := &Inputs{Sites: sites, Therapies: testTherapies, Endpoint: endpoint}
+	inputs := &Inputs{MethodVersion: MethodVersion5, Sites: sites, Therapies: testTherapies, Endpoint: endpoint}
 	for _, name := range testTherapies {
 		assessment, isAssessed := assessments[name]
 		if !isAssessed {

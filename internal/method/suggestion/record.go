@@ -1,4 +1,4 @@
-package version4
+package suggestion
 
 import (
 	"encoding/binary"
@@ -12,7 +12,8 @@ import (
 // Decision is a document.Decision.
 type Decision struct {
 	document.Result
-	guidance Guidance
+	methodVersion int
+	guidance      Guidance
 	// escalation holds the first sentences of the headline of an escalation with figures.
 	escalation string
 	// companions is rules.companions.
@@ -30,7 +31,7 @@ type Decision struct {
 }
 
 // GetMethodJSON implements document.Renderer.
-func (d *Decision) GetMethodJSON() []byte { return methodJSON }
+func (d *Decision) GetMethodJSON() []byte { return methodJSONByVersion[d.methodVersion] }
 
 // AppendGuidance implements document.Renderer.
 func (d *Decision) AppendGuidance(buffer []byte, _ *document.Query) []byte {
@@ -64,13 +65,13 @@ func (d *Decision) AppendStored(buffer []byte, q *document.Query) []byte {
 	return d.AppendResult(document.AppendFlag(document.AppendFlag(buffer, d.isForOwnType), d.isLeaderConfined), q)
 }
 
-// Method reads and recomputes the answers of this version.
+// Method reads and recomputes the answers of both versions.
 type Method struct{}
 
 // ReadDecision is a document.DecisionReader.
 func (Method) ReadDecision(reader *varint.Reader, q *document.Query) (document.Renderer, error) {
 	readSet := func() document.TherapySet { return document.TherapySet(reader.ReadUint()) }
-	d := &Decision{guidance: readGuidance(reader, q), escalation: document.ReadText(reader)}
+	d := &Decision{methodVersion: q.MethodVersion, guidance: readGuidance(reader, q), escalation: document.ReadText(reader)}
 	for range q.Therapies {
 		d.companions = append(d.companions, readSet())
 	}
@@ -88,6 +89,7 @@ func (Method) Recompute(q *document.Query, packetsJSON []byte) (document.Rendere
 		return nil, err
 	}
 	return new(FitCache).Decide(&Inputs{
-		Sites: q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, SpansTissues: q.Profile.CancerType == "", Guidance: guidance,
+		MethodVersion: q.MethodVersion,
+		Sites:         q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, SpansTissues: q.Profile.CancerType == "", Guidance: guidance,
 	}), nil
 }

@@ -1,8 +1,8 @@
-// Package version4 implements method version 4, which tools/answer_verifier/method-4.md specifies.
+// Package suggestion implements method versions 4 and 5, which method-4.md and method-5.md in tools/answer_verifier specify.
 //
 // Package posterior gives the rates and the leading set, and package sensitivity says what missing sites could change.
 // This package restricts both to what the recorded clinical rules allow, and words the answer. It names no drug and no gene.
-package version4
+package suggestion
 
 import (
 	"cmp"
@@ -18,6 +18,8 @@ import (
 
 // Inputs is everything that a decision depends on.
 type Inputs struct {
+	// MethodVersion is MethodVersion4 or MethodVersion5.
+	MethodVersion int
 	// Sites holds every enrolled site once, sorted by name.
 	Sites     []evidence.SiteResult
 	Therapies []string
@@ -59,8 +61,8 @@ func (r *rules) chooseTherapies() choice {
 
 // Decide applies the method. It clears the notes in inputs that the answer does not use, which keeps stored records small.
 func (c *FitCache) Decide(inputs *Inputs) *Decision {
-	r, sites := newRules(inputs, c.getPool(inputs), nil), tally.New(MethodVersion, inputs.Sites, 0)
-	d := &Decision{Result: sites.NewEscalation(), guidance: inputs.Guidance, companions: r.companions}
+	r, sites := newRules(inputs, c.getPool(inputs), nil), tally.New(inputs.MethodVersion, inputs.Sites, 0)
+	d := &Decision{Result: sites.NewEscalation(), methodVersion: inputs.MethodVersion, guidance: inputs.Guidance, companions: r.companions}
 	failures := sites.FindFailures()
 	failures.HasTooFewPatients = r.fit.Shown == 0
 	var chosen choice
