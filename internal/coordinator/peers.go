@@ -72,10 +72,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	var admission wire.AdmitRequest
 	var recall quota.SurrenderRequest
 	var standby quota.StandbyRequest
-	var names []string
 	switch {
-	case kind == wire.KindProbePeers && wire.Unmarshal(payload, &names) == nil:
-		return s.entry.ListRespondingPeers(names), nil
 	case kind == wire.KindAdmitProfile && s.limiter != nil && wire.Unmarshal(payload, &admission) == nil:
 		// After an error the caller decides by itself. It would poll an undecided delegate until its timeout.
 		if delay := s.entry.Mirror.GetStoreDelay(); delay >= maxDelegateStoreDelay {

@@ -21,16 +21,6 @@ func (e *Entry) listPeers() []Peer {
 	return callMachine(e, func(time.Duration) []Peer { return e.Peers })
 }
 
-// ListRespondingPeers returns those of names that respond to this entry. It serves wire.KindProbePeers.
-func (e *Entry) ListRespondingPeers(names []string) []string {
-	return callMachine(e, func(now time.Duration) []string {
-		return slices.DeleteFunc(names, func(name string) bool {
-			relay := e.machine.findRelay(name)
-			return relay == nil || !relay.isResponding(now)
-		})
-	})
-}
-
 // SetPeers replaces Peers, of which entryCount are entries.
 func (e *Entry) SetPeers(peers []Peer, entryCount int) {
 	e.runLocked(func(time.Duration) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -151,17 +150,17 @@ func TestCoordinatorThatCallsItselfAnEntryGetsNoRequest(t *testing.T) {
 	}
 }
 
-func TestRaisingTheVersionStartsTheTierWithoutAGap(t *testing.T) {
+func TestConfiguringEntriesStartsTheTierWithoutAGap(t *testing.T) {
 	n := newTieredNetwork()
-	n.NetworkVersion--
+	n.Entries = nil
 	n.setTopology()
 	n.runFor(retirementDelay + time.Second)
 	require.Equal(t, n.countConns(), len(n.nodes)*len(n.nodes))
-	n.NetworkVersion++
+	n.Entries = testEntries
 	early := n.findNode("r1-c0")
 	early.SetTopology(NewTopology(&n.Network))
 	if n.runFor(2 * time.Second); early.ShouldForward() || early.IsEntry() {
-		t.Error("a coordinator that has the new version before the entries must answer alone, and not become one")
+		t.Error("a coordinator that has the new file before the entries must answer alone, and not become one")
 	}
 	n.setTopology()
 	n.runFor(time.Second)
@@ -169,11 +168,4 @@ func TestRaisingTheVersionStartsTheTierWithoutAGap(t *testing.T) {
 	n.runFor(retirementDelay)
 	n.requireEntries(t, testEntries)
 	require.Equal(t, n.countConns(), 3*2*16+13*2)
-}
-
-func TestUnsupportedConnectionsOfTheEarlierReleaseAreRefused(t *testing.T) {
-	node := newTestNetwork(2).nodes[0]
-	for kind := kindGathers + 1; kind < kindJoin; kind++ {
-		require.ErrorContains(t, node.Accept("r1-c0", &testConn{}).OnMessage(kind, wire.Marshal(1)), "second_connection")
-	}
 }

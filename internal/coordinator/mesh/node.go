@@ -7,7 +7,6 @@ package mesh
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,15 +17,14 @@ import (
 	"tolvera.example/oncopool/internal/store/liveness"
 )
 
-// The first message on a connection gives its purpose, from kindGathers to kindRequests. A kind outside that range means kindGathers.
+// The first message on a connection gives its purpose: kindRequests, or otherwise kindGathers.
 const (
 	// kindGathers starts a connection from an entry to a relay.
 	kindGathers transport.Kind = iota + 96
-	// Network version 3 uses two kinds for second_connection.
+	// Network version 3 used three further kinds.
 	_
 	_
-	// kindJoin starts a connection to a forwarder of network version 3.
-	kindJoin
+	_
 	// kindRequests starts a connection from an entry, on which the receiver may forward requests. It is separate
 	// from that of the gathers, whose writes are paced and must not wait behind an answer.
 	kindRequests
@@ -91,9 +89,6 @@ type Node struct {
 	isEntry, hasRelayLinks atomic.Bool
 	// health is that of the last Poll.
 	health atomic.Pointer[Health]
-	// forwarder and uplinks are empty from network version 4 on.
-	forwarder forwarder
-	uplinks   uplinkTable
 
 	mutex sync.Mutex
 	links []*ownedLink
@@ -117,7 +112,6 @@ type ownedLink struct {
 // NewNode returns a node without peers. Its owner calls SetTopology, and Poll as often as transport.PollLiveness would.
 func NewNode(options Options) *Node {
 	n := &Node{Options: options, relays: relayTable{byName: map[string]*relayConn{}}}
-	n.forwarder.byAddress = map[uint32]*member{}
 	n.topology.Store(&Topology{})
 	n.health.Store(&Health{})
 	return n
@@ -146,8 +140,6 @@ func (n *Node) Poll(health Health) {
 	if n.updateRole(now) {
 		n.updateLinks()
 	}
-	n.forwarder.pollMembers()
-	n.pollUplinks()
 	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, n.topology.Load(), now)
 }
 
@@ -195,19 +187,13 @@ func (n *Node) listPurposes(topology *Topology, peerName string) (purposes []tra
 	if n.hasRequestLinks {
 		purposes = append(purposes, kindRequests)
 	}
-	if slices.Contains(topology.forwarders, peerName) {
-		purposes = append(purposes, kindJoin)
-	}
 	return purposes
 }
 
 func (n *Node) acceptDialed(link linkKey, conn Conn) transport.Handler {
-	wire.SendOrClose(conn, link.purpose, wire.Marshal(0)) // Network version 3 expects a number.
-	switch link.purpose {
-	case kindRequests:
+	wire.SendOrClose(conn, link.purpose, nil)
+	if link.purpose == kindRequests {
 		return n.addServedConn(link.Name, conn)
-	case kindJoin:
-		return n.addUplink(link.Name, conn)
 	}
 	// A region's first relay carries the first path, so the others get the copies of the gathers.
 	if n.topology.Load().positions[link.Name].index > 0 {
@@ -232,12 +218,6 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 			case kind == kindRequests:
 				handler = n.addEntryConn(peerName, conn)
 				return nil
-			case kind == kindJoin:
-				n.redialPeer(peerName)
-				handler = n.forwarder.addMember(peerName, conn)
-				return nil
-			case kind > kindGathers && kind < kindJoin:
-				return fmt.Errorf("%s uses second_connection; remove that setting from its configuration", peerName)
 			default:
 				handler = n.addEntry(conn)
 			}

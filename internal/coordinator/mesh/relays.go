@@ -20,7 +20,7 @@ const silenceMargin = 300 * time.Millisecond
 // ErrSilent is the error of CallUnlessSilent for a coordinator that sends nothing.
 var ErrSilent = errors.New("the coordinator is silent")
 
-// callMessage is a call or its result. Network version 3 defines this form.
+// callMessage is a call or its result.
 type callMessage struct {
 	_       struct{} `cbor:",toarray"`
 	ID      uint64

@@ -1,8 +1,6 @@
 package mesh
 
 import (
-	"slices"
-
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -15,8 +13,6 @@ type Topology struct {
 	ranks      map[string]int
 	ranking    []string
 	entryCount int
-	// forwarders is config.Network.ListForwarders.
-	forwarders []string
 }
 
 // position is a coordinator's region, and its index among the coordinators there.
@@ -28,7 +24,7 @@ type position struct {
 // NewTopology returns the topology of network.
 func NewTopology(network *config.Network) *Topology {
 	names, entryCount := network.RankEntries()
-	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, ranking: names, entryCount: entryCount, forwarders: network.ListForwarders()}
+	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, ranking: names, entryCount: entryCount}
 	for rank, name := range names {
 		t.ranks[name] = rank
 	}
@@ -67,17 +63,4 @@ func (t *Topology) getRank(name string) int {
 		return rank
 	}
 	return len(t.ranks)
-}
-
-// rankForwarder is lower for a forwarder that the relay prefers. As in the earlier release, the two relays of
-// a region prefer disjoint halves of the forwarders and never each other, so one failure leaves a path to each site.
-func (t *Topology) rankForwarder(relayName, forwarderName string) int {
-	isOwnHalf := slices.Index(t.forwarders, forwarderName)%2 == t.positions[relayName].index%2
-	switch {
-	case forwarderName == relayName:
-		return 0
-	case isOwnHalf && !t.isSameRegion(relayName, forwarderName):
-		return 1
-	}
-	return 2
 }

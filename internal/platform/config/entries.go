@@ -13,11 +13,6 @@ const (
 	// maxDirectCoordinatorCount is the size up to which every coordinator is an entry by default.
 	maxDirectCoordinatorCount = 64
 	defaultEntryCount         = 10
-	defaultForwarderCount     = 20
-	// stableForwardersVersion is the first network version in which an added coordinator changes no forwarder.
-	stableForwardersVersion = 3
-	// entryTierVersion is the first network version whose coordinators forward requests.
-	entryTierVersion = 4
 )
 
 // RankEntries returns the enrolled coordinators in the order in which they become entries, and the number of entries.
@@ -26,7 +21,7 @@ const (
 // Entries come first. The regions of the store nodes follow, because the operator has spread those over the network,
 // and then the other regions by hash, which keeps the order when some are added. A region's further coordinators come last.
 func (n *Network) RankEntries() (names []string, entryCount int) {
-	if n.NetworkVersion < entryTierVersion || len(n.Entries) == 0 && !n.exceedsDirectLimit() {
+	if len(n.Entries) == 0 && !n.exceedsDirectLimit() {
 		return nil, 0
 	}
 	getDistance := func(region Region) int {
@@ -63,44 +58,15 @@ func (n *Network) exceedsDirectLimit() bool {
 	return coordinatorCount > cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount)
 }
 
-// ListForwarders returns the coordinators through which an entry of the earlier release reaches other regions, or none if
-// it dials them. The result must equal that release's.
-func (n *Network) ListForwarders() (names []string) {
-	if n.NetworkVersion >= entryTierVersion {
-		return nil
-	}
-	if len(n.Forwarders) > 0 {
-		return n.Forwarders
-	}
-	coordinatorCount := 0
-	for _, region := range slices.SortedFunc(slices.Values(n.Regions), compareRegionHashes) {
-		candidates, index := region.Coordinators, len(region.Coordinators)-1
-		if n.NetworkVersion >= stableForwardersVersion {
-			candidates = region.ListEnrolled()
-			index = min(len(candidates)-1, 1)
-		}
-		coordinatorCount += len(candidates)
-		if index >= 0 && len(names) < defaultForwarderCount {
-			names = append(names, candidates[index].Name)
-		}
-	}
-	if coordinatorCount <= cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount) {
-		return nil
-	}
-	return names
-}
-
 func compareRegionHashes(a, b Region) int {
 	return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
 }
 
-// RemoveEntry removes name from Entries and Forwarders. If too few would remain, the default applies.
+// RemoveEntry removes name from Entries. If too few would remain, the default applies.
 func (n *Network) RemoveEntry(name string) {
-	for _, names := range []*[]string{&n.Entries, &n.Forwarders} {
-		*names = slices.DeleteFunc(*names, func(other string) bool { return other == name })
-		if n.validateEntryNames(*names) != nil {
-			*names = nil
-		}
+	n.Entries = slices.DeleteFunc(n.Entries, func(other string) bool { return other == name })
+	if n.validateEntryNames(n.Entries) != nil {
+		n.Entries = nil
 	}
 }
 

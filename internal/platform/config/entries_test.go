@@ -8,7 +8,7 @@ import (
 )
 
 func newLargeNetwork(regionCount int) *Network {
-	network := &Network{NetworkVersion: entryTierVersion}
+	network := &Network{}
 	for index := range regionCount {
 		name := fmt.Sprint("r", index)
 		network.Regions = append(network.Regions, Region{Name: name, Coordinators: []CoordinatorPeer{{Name: name + "-c0"}, {Name: name + "-c1"}}})
@@ -37,33 +37,15 @@ func TestEntriesAreCoordinatorsOfTwoRegions(t *testing.T) {
 	}
 }
 
-func TestTierStartsAtTheRegionsOfTheStoreFromVersion4(t *testing.T) {
+func TestTierStartsAtTheRegionsOfTheStore(t *testing.T) {
 	network := newLargeNetwork(40)
 	network.Stores = []StorePeer{{Region: "r3"}, {Region: "r17"}, {Region: "r31"}}
 	names, _ := network.RankEntries()
 	if first := slices.Sorted(slices.Values(names[:3])); len(names) != 80 || !slices.Equal(first, []string{"r17-c1", "r3-c1", "r31-c1"}) {
 		t.Errorf("the ranking is %q, expected all 80 coordinators from those of the store's regions", names)
 	}
-	if network.NetworkVersion--; len(listEntries(network)) > 0 || len(network.ListForwarders()) == 0 {
-		t.Errorf("network version 3 has the entries %q, expected forwarders", listEntries(network))
-	}
-	if network.MaxDirectCoordinators = 80; len(network.ListForwarders()) > 0 {
-		t.Error("max_direct_coordinators does not end the use of forwarders")
-	}
-}
-
-// The expected names are the results of the release with network version 3.
-func TestForwardersAreThoseOfTheEarlierRelease(t *testing.T) {
-	const regionNames = "r30 r3 r34 r36 r21 r4 r22 r20 r18 r17 r26 r37 r5 r12 r10 r24 r0 r23 r14 r1 "
-	network := newLargeNetwork(40)
-	for index, region := range network.Regions {
-		network.Regions[index].Coordinators = append(network.Regions[index].Coordinators, CoordinatorPeer{Name: region.Name + "-c2"})
-	}
-	for version, expected := range map[int]string{2: strings.ReplaceAll(regionNames, " ", "-c2 "), 3: strings.ReplaceAll(regionNames, " ", "-c1 "), 4: ""} {
-		network.NetworkVersion = version
-		if actual := network.ListForwarders(); !slices.Equal(actual, strings.Fields(expected)) {
-			t.Errorf("version %d has the forwarders %q, expected %s", version, actual, expected)
-		}
+	if network.MaxDirectCoordinators = 80; len(listEntries(network)) > 0 {
+		t.Error("max_direct_coordinators does not end the tier")
 	}
 }
 

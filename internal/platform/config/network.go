@@ -41,7 +41,7 @@ type Network struct {
 	// MaxDirectCoordinators and Entries replace the defaults of RankEntries.
 	MaxDirectCoordinators int      `toml:"max_direct_coordinators,omitempty"`
 	Entries               []string `toml:"entries,omitempty"`
-	// Forwarders replaces the default of ListForwarders.
+	// Forwarders has no effect. The files of earlier releases can have it.
 	Forwarders []string `toml:"forwarders,omitempty"`
 
 	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`

@@ -28,9 +28,8 @@ const (
 	KindFindGene
 	// KindAdmitProfile is a call from the entry: an AdmitRequest, with a quota.Verdict.
 	KindAdmitProfile
-	// KindProbePeers is a call from an entry of network version 3: names of coordinators, with those that respond to the callee.
-	// Without it, such an entry would take a failure of its own path for a region's outage.
-	KindProbePeers
+	// Network version 3 used one further kind.
+	_
 	// KindSurrenderLease is a call from the entry: a quota.SurrenderRequest, with a quota.Surrender.
 	KindSurrenderLease
 	// KindCheckFollowUpWorker is a call from the entry: no request, with whether the callee completes its share of the follow-ups.
