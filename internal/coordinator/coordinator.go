@@ -64,7 +64,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.isOverloaded, WatchAvailability: parts.entry.WatchAvailability,
-		GetTime: storeClock.GetTime, CallCoordinator: parts.mesh.Call, Entries: parts.mesh,
+		GetTime: storeClock.GetTime, CallCoordinator: parts.mesh.Call, Entries: parts.mesh, CheckSettings: runtime.CheckSettings,
 		RecordFailure: func(failure *client.Timing) {
 			parts.entry.Timings.Record(false, func() *client.Timing { return failure })
 		},

@@ -68,6 +68,9 @@ func startAdminServer(address string, shared *Runtime) (*http.Server, error) {
 		if err := checkOwnCertificate(credentials); err != nil {
 			return fmt.Errorf("%w: %w", ErrNeedsOperator, err)
 		}
+		if err := shared.CheckSettings(); err != nil {
+			return err
+		}
 		return (*roleCheck.Load())()
 	}
 	shared.CheckReadiness = checkReadiness

@@ -16,11 +16,15 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // defaultMaintenanceInterval bounds how long a revoked peer stays connected.
 const defaultMaintenanceInterval = 5 * time.Second
+
+// networkRetryDivisor divides that interval after a first failure to apply the network file.
+const networkRetryDivisor = 10
 
 // overdueDelay is how long a refresh may take before revocations are enforced beside it.
 const overdueDelay = 500 * time.Millisecond
@@ -32,7 +36,7 @@ const expirySpread = 10 * time.Minute
 var expirySeed = maphash.MakeSeed()
 
 // maintainCredentials keeps the credentials and the shared files beside
-// networkFile current, applies that file, and disconnects revoked and expired peers, until ctx is done.
+// networkFile current, applies that file, and disconnects revoked, expired and outdated peers, until ctx is done.
 func maintainCredentials(ctx context.Context, shared Runtime, networkFile string, interval time.Duration) {
 	factory := promauto.With(shared.Metrics)
 	maintainer := &maintainer{
@@ -52,12 +56,18 @@ func maintainCredentials(ctx context.Context, shared Runtime, networkFile string
 	defer ticker.Stop()
 	for hasFailed := false; ctx.Err() == nil; {
 		maintainer.enforceRevocationsDuring(ctx, interval, func() {
+			isRetry := maintainer.hasNetworkFailed
 			err := maintainer.refresh(ctx)
 			if err != nil && !hasFailed && ctx.Err() == nil {
 				shared.Logger.Warn("credentials or shared files are not being refreshed", "error", err)
 			}
 			hasFailed = err != nil
-			maintainer.reloadNetwork()
+			if maintainer.followNetwork() {
+				ticker.Reset(interval / networkRetryDivisor)
+			} else if isRetry {
+				ticker.Reset(interval)
+			}
+			closeRevokedConnections(shared)
 		})
 		select {
 		case <-ctx.Done():
@@ -70,7 +80,9 @@ type maintainer struct {
 	Runtime
 	networkFile    string
 	networkContent []byte
-	lastContact    prometheus.Gauge
+	// hasNetworkFailed is set if the last followNetwork failed.
+	hasNetworkFailed bool
+	lastContact      prometheus.Gauge
 	// client is nil in a network without an authority.
 	client *authority.Client
 }
@@ -147,7 +159,11 @@ func (m *maintainer) renewCertificateIfDue(ctx context.Context) error {
 
 func closeRevokedConnections(shared Runtime) {
 	shared.Endpoint.SetPeerCheck(func(conn *transport.Conn) error {
-		return cmp.Or(shared.Credentials.CheckRevocation(conn.Certificate()), checkExpiry(conn.Certificate(), maphash.Comparable(expirySeed, conn), time.Now()))
+		return cmp.Or(
+			shared.Credentials.CheckRevocation(conn.Certificate()),
+			checkExpiry(conn.Certificate(), maphash.Comparable(expirySeed, conn), time.Now()),
+			checkProtocol(conn.Peer().Name, conn.Protocol(), config.GetNetworkVersion()),
+		)
 	})
 }
 

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/identity/pki"
@@ -21,6 +24,8 @@ type networkWatchers struct {
 	// changed is nil until the first change.
 	changed   *config.Network
 	callbacks []func(*config.Network)
+	// outdatedErr is nil, or says why the node cannot apply the current file.
+	outdatedErr atomic.Pointer[error]
 }
 
 // WatchNetwork calls apply with each network file that replaces r.Network. The calls do not overlap.
@@ -34,6 +39,17 @@ func (r *Runtime) WatchNetwork(apply func(*config.Network)) {
 	if r.watchers.changed != nil {
 		apply(r.watchers.changed)
 	}
+}
+
+// CheckSettings returns an error while the node cannot apply a network file that the other nodes use. It must then decide nothing.
+func (r *Runtime) CheckSettings() error {
+	if r.watchers == nil {
+		return nil
+	}
+	if err := r.watchers.outdatedErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // loadNetwork asks the authority for new files if the node cannot start with those that it has.
@@ -54,18 +70,40 @@ func loadNetwork(path string, dial transport.DialFunc, credentials *pki.Credenti
 	return config.LoadNodeNetwork(path, credentials.Identity())
 }
 
-// reloadNetwork applies the network file if it has changed. An invalid one leaves the settings as they are.
-func (m *maintainer) reloadNetwork() {
-	content, _ := os.ReadFile(m.networkFile) // LoadNodeNetwork reports the error
+// followNetwork applies the network file, and reports whether that has just begun to fail and is due again soon.
+// A second failure in a row sets the result of CheckSettings.
+func (m *maintainer) followNetwork() (shouldRetry bool) {
+	err := m.reloadNetwork()
+	if err == nil && m.client != nil {
+		err = m.client.CheckNetworkFile()
+	}
+	isRepeated := m.hasNetworkFailed
+	m.hasNetworkFailed = err != nil
+	if err == nil {
+		m.watchers.outdatedErr.Store(nil)
+	} else if isRepeated && m.watchers.outdatedErr.Swap(new(fmt.Errorf("this node cannot apply the current network file: %w", err))) == nil {
+		m.Logger.Error("the node is not ready, because it cannot apply the current network file", "error", err)
+	}
+	return err != nil && !isRepeated
+}
+
+// reloadNetwork applies the network file if it has changed. An invalid one leaves the settings as they are, and is no error.
+func (m *maintainer) reloadNetwork() error {
+	content, err := os.ReadFile(m.networkFile)
+	if config.IsNodeFault(err) {
+		return err
+	}
 	if bytes.Equal(content, m.networkContent) {
-		return
+		return nil
+	}
+	network, err := config.LoadNodeNetwork(m.networkFile, m.Credentials.Identity())
+	if config.IsNodeFault(err) {
+		return err
 	}
 	m.networkContent = content
-	identity := m.Credentials.Identity()
-	network, err := config.LoadNodeNetwork(m.networkFile, identity)
 	if err != nil {
 		m.Logger.Error("the network file is invalid; the earlier settings stay in use", "error", err)
-		return
+		return nil
 	}
 	if len(network.Ignored) > 0 {
 		m.Logger.Warn("settings of the network file are ignored", "causes", network.Ignored)
@@ -73,11 +111,20 @@ func (m *maintainer) reloadNetwork() {
 	m.watchers.mutex.Lock()
 	defer m.watchers.mutex.Unlock()
 	if m.watchers.changed == nil && reflect.DeepEqual(network, m.Network) {
-		return
+		return nil
 	}
 	m.watchers.changed = network
 	for _, apply := range m.watchers.callbacks {
 		apply(network)
 	}
 	m.Logger.Info("the network file is applied", "network_version", config.GetNetworkVersion())
+	return nil
+}
+
+// checkProtocol refuses a peer whose release cannot read what a network of networkVersion stores and sends.
+func checkProtocol(peerName, protocol string, networkVersion int) error {
+	if !slices.Contains(transport.ListProtocols(networkVersion), protocol) {
+		return fmt.Errorf("%s speaks only %s, and the network has version %d; upgrade it", peerName, protocol, networkVersion)
+	}
+	return nil
 }

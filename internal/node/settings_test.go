@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,4 +72,61 @@ func TestStoreCountFollowsTheNetworkFile(t *testing.T) {
 			return family.GetName() == "oncopool_configured_store_nodes" && int(family.GetMetric()[0].GetGauge().GetValue()) == len(runtime.Network.Stores)+2
 		})
 	})
+}
+
+// A directory in place of the file fails each read and each rename, also as root.
+func TestNodeIsNotReadyUntilItCanApplyTheNetworkFile(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t, time.Hour)
+	runtime := startNode(t, network.site, transport.RoleSite)
+	runtime.SetReadinessCheck(func() error { return nil })
+	applied := make(chan *config.Network, 8)
+	runtime.WatchNetwork(func(changed *config.Network) { applied <- changed })
+	original := string(require.Value(os.ReadFile(network.site.NetworkFile)))
+
+	require.WaitUntil(t, testTimeout, "a directory replaces the file", func() bool {
+		return os.Remove(network.site.NetworkFile) == nil && os.Mkdir(network.site.NetworkFile, 0o700) == nil
+	})
+	require.NoError(t, durable.WriteFile(network.authority.GetNetworkFile(), []byte("default_endpoint = 'alive_12m'\n"+original), 0o600))
+	require.WaitUntil(t, testTimeout, "the node is not ready", func() bool { return runtime.CheckReadiness() != nil })
+	require.ErrorContains(t, runtime.CheckSettings(), "cannot apply the current network file")
+
+	require.NoError(t, os.Remove(network.site.NetworkFile))
+	require.Equal(t, (<-applied).DefaultEndpoint, "alive_12m")
+	require.WaitUntil(t, testTimeout, "the node is ready", func() bool { return runtime.CheckReadiness() == nil })
+}
+
+func TestFailedLoadOfAnUnchangedNetworkFileIsRepeated(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t, time.Hour)
+	therapiesFile := filepath.Join(filepath.Dir(network.site.NetworkFile), "therapies.txt")
+	m := &maintainer{networkFile: network.site.NetworkFile}
+	m.Runtime = require.Value(newRuntime(Options{Config: network.site, Role: transport.RoleSite, LogOutput: io.Discard}))
+	content := "default_endpoint = 'alive_12m'\n" + string(require.Value(os.ReadFile(m.networkFile)))
+	require.NoError(t, os.WriteFile(m.networkFile, []byte(content), 0o600))
+	require.NoError(t, os.Mkdir(therapiesFile, 0o700))
+	require.Equal(t, m.followNetwork(), true)
+	require.NoError(t, m.CheckSettings())
+	require.NoError(t, os.Remove(therapiesFile))
+	require.Equal(t, m.followNetwork(), false)
+	require.Equal(t, m.watchers.changed.DefaultEndpoint, "alive_12m")
+}
+
+func TestPeerOfAnEarlierNetworkVersionIsRefused(t *testing.T) {
+	network := newTestNetwork(t, time.Hour)
+	config.RaiseNetworkVersion(transport.NewestVersion)
+	network.startCoordinator(t)
+	credentials := startNode(t, network.site, transport.RoleSite).Credentials
+	isRefused := func(protocols []string) bool {
+		endpoint := &transport.Endpoint{Credentials: credentials, Protocols: protocols}
+		conn, err := endpoint.Connect(t.Context(), transport.Peer{Name: "c0", Address: network.coordinatorListener.Addr().String()}, nil)
+		if err != nil {
+			return true
+		}
+		defer conn.Close(nil)
+		_, err = conn.Call(t.Context(), 1, nil)
+		return err != nil && strings.Contains(err.Error(), "upgrade it")
+	}
+	require.WaitUntil(t, testTimeout, "the earlier protocol is refused", func() bool { return isRefused(transport.ListProtocols(transport.OldestVersion)[1:]) })
+	require.Equal(t, isRefused(nil), false)
 }

@@ -201,3 +201,15 @@ func TestFormerServiceCannotReadPacketsOfItsProfile(t *testing.T) {
 		f.expect(403, auditor, "GET /v1/queries/same-profile/packets", "")
 	}
 }
+
+func TestOutdatedSettingsRefuseEveryOperation(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(200, f.clinician, postQuery, formatQuery("q1", "V600E"))
+	for _, handler := range f.handlers {
+		handler.(*Handler).server.CheckSettings = func() error { return errors.New("outdated") }
+		require.ErrorContains(t, handler.(*Handler).CheckReady(), "outdated")
+	}
+	f.expect(503, f.clinician, postQuery, formatQuery("q2", "V600K"))
+	f.expect(503, f.clinician, "GET /v1/queries/q1", "")
+	require.Equal(t, len(f.backend.scattered), 1)
+}

@@ -3,6 +3,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -49,6 +50,8 @@ type Options struct {
 	GetOrFence func(ctx context.Context, queryID string) (*answer.Record, error)
 	// IsOverloaded reports whether Backend is queueing or refusing queries.
 	IsOverloaded func() bool
+	// CheckSettings returns an error while Network is outdated. Every operation then fails.
+	CheckSettings func() error
 	// WatchAvailability returns a context that is canceled with the cause once Backend can answer no query.
 	WatchAvailability func() context.Context
 	// GetTime is nil for time.Now, or returns a time on which the coordinators agree.
@@ -92,6 +95,9 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	}
 	if options.GetTime == nil {
 		options.GetTime = time.Now
+	}
+	if options.CheckSettings == nil {
+		options.CheckSettings = func() error { return nil }
 	}
 	mux := http.NewServeMux()
 	s := &server{
@@ -220,6 +226,10 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 	}
 	operation.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
+		if err := s.CheckSettings(); err != nil {
+			s.reportError(request, fmt.Errorf("%w: %w", backend.ErrUnavailable, err)).write(writer)
+			return
+		}
 		if authorized := findForwardedCaller(request); authorized != nil {
 			next(huma.WithValue(ctx, callerKey{}, authorized))
 			return

@@ -90,7 +90,7 @@ func (h *queryHealth) checkOutage(run *failureRun) error {
 
 // checkReady returns why every query gets status 503, or nil.
 func (s *server) checkReady() error {
-	if err := s.authenticator.CheckReady(); err != nil {
+	if err := cmp.Or(s.CheckSettings(), s.authenticator.CheckReady()); err != nil {
 		return err
 	}
 	return s.health.checkOutage(&s.health.nodeFailures)

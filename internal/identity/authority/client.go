@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/rand"
@@ -39,11 +40,12 @@ var ErrMovePending = errors.New("it has not responded yet")
 // Client keeps one node's credentials and shared files current. It is not safe
 // for concurrent use.
 type Client struct {
-	address     string
-	dial        transport.DialFunc
-	httpClient  *http.Client
-	credentials *pki.Credentials
-	filesDigest string
+	networkFileErr error
+	address        string
+	dial           transport.DialFunc
+	httpClient     *http.Client
+	credentials    *pki.Credentials
+	filesDigest    string
 	// move is nil unless the first request to a new address has no result that checkFiles has taken.
 	move *pendingMove
 }
@@ -80,6 +82,7 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	if err != nil {
 		return nil, err
 	}
+	sentNetwork := response.Files[config.NetworkFileName]
 	filesErr := c.checkFiles(ctx, response.Files, directory)
 	if filesErr != nil {
 		filesErr, response.Files, response.FilesDigest = fmt.Errorf("the authority's files are refused: %w", filesErr), nil, ""
@@ -88,10 +91,22 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	if err == nil && response.FilesDigest != "" {
 		c.filesDigest = response.FilesDigest
 	}
+	c.networkFileErr = nil
+	if cause := cmp.Or(filesErr, err); sentNetwork != nil && config.IsNodeFault(cause) && !hasContent(filepath.Join(directory, config.NetworkFileName), sentNetwork) {
+		c.networkFileErr = cause
+	}
 	if lists := c.credentials.EncodeRevocationsBeyond(response.RevocationNumber); lists != nil && err == nil {
 		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
 	}
 	return changedNames, errors.Join(err, filesErr)
+}
+
+// CheckNetworkFile returns why the last response to Update left this node with another network file than the other nodes, or nil.
+func (c *Client) CheckNetworkFile() error { return c.networkFileErr }
+
+func hasContent(path string, expected []byte) bool {
+	existing, err := os.ReadFile(path)
+	return err == nil && bytes.Equal(existing, expected)
 }
 
 // Clone returns a client for another goroutine, which has its own connection.
@@ -191,7 +206,7 @@ func (u *update) apply(credentials *pki.Credentials, directory string) (changedN
 			continue
 		}
 		path := filepath.Join(directory, name)
-		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, data) {
+		if hasContent(path, data) {
 			continue
 		}
 		if err := durable.WriteFile(path, data, 0o644); err != nil {

@@ -3,6 +3,8 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -19,6 +21,16 @@ func GetNetworkVersion() int { return max(int(networkVersion.Load()), transport.
 
 // RaiseNetworkVersion makes GetNetworkVersion return at least version.
 func RaiseNetworkVersion(version int) { networkVersion.Store(int64(max(version, GetNetworkVersion()))) }
+
+var errUnsupportedVersion = errors.New("unsupported version")
+
+// IsNodeFault reports whether err, from loading or storing a network file, is due to this node's release or file system.
+// The other nodes can then apply the file. Any other error is in the content, which every node refuses.
+func IsNodeFault(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	_, isLinkError := errors.AsType[*os.LinkError](err)
+	return errors.Is(err, errUnsupportedVersion) || (isPathError || isLinkError) && !errors.Is(err, fs.ErrNotExist)
+}
 
 // LoadDistributedNetwork reads a node's copy of the network file, which another release may have written. It skips
 // unknown keys and invalid optional settings, and lists them in Ignored. After an error, the result holds what was readable.

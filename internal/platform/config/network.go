@@ -146,7 +146,8 @@ func (n *Network) getPaths() []*string {
 func (n *Network) Validate() error {
 	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity(), n.validateEntries()}
 	if n.NetworkVersion < 0 || n.NetworkVersion > transport.NewestVersion {
-		problems = append(problems, fmt.Errorf("network_version is %d, and this release supports %d to %d", n.NetworkVersion, transport.OldestVersion, transport.NewestVersion))
+		problems = append(problems, fmt.Errorf("%w: network_version is %d, and this release supports %d to %d",
+			errUnsupportedVersion, n.NetworkVersion, transport.OldestVersion, transport.NewestVersion))
 	}
 	if parsed, err := url.Parse(n.PublicURL); n.PublicURL != "" && (err != nil || client.CheckURL(n.PublicURL) != nil || strings.TrimSuffix(n.PublicURL, "/") != parsed.Scheme+"://"+parsed.Host) {
 		problems = append(problems, fmt.Errorf("public_url %q must be https://HOST[:PORT], without a path", n.PublicURL))
