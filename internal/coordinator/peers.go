@@ -31,8 +31,8 @@ func (s *services) newMeshNode(ctx context.Context, witnesses liveness.Asker) *m
 		AcceptEntry: s.acceptEntry,
 		Witnesses:   witnesses,
 		ServeCall:   s.servePeerCall,
-		ServeRequest: func(payload []byte, age time.Duration, respond func(mesh.Response)) func() {
-			return s.startForwarded(ctx, payload, age, respond)
+		ServeRequest: func(payload []byte, requestStartedAt time.Duration, respond func(mesh.Response)) func() {
+			return s.startForwarded(ctx, payload, startedAt.Add(requestStartedAt), respond)
 		},
 	})
 }

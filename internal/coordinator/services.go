@@ -43,7 +43,7 @@ type services struct {
 	// checkAPI is the part of the readiness check that checkReady lacks. It is set before servePeers, or is nil.
 	checkAPI func() error
 	// serveForwarded is set before setNetwork.
-	serveForwarded func(ctx context.Context, payload []byte, age time.Duration) mesh.Response
+	serveForwarded func(ctx context.Context, payload []byte, startedAt time.Time) mesh.Response
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }

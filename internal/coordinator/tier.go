@@ -11,11 +11,11 @@ import (
 const drainPollInterval = 50 * time.Millisecond
 
 // startForwarded is mesh.Options.ServeRequest.
-func (s *services) startForwarded(ctx context.Context, payload []byte, age time.Duration, respond func(mesh.Response)) (cancel func()) {
+func (s *services) startForwarded(ctx context.Context, payload []byte, startedAt time.Time, respond func(mesh.Response)) (cancel func()) {
 	ctx, cancel = context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		respond(s.serveForwarded(ctx, payload, age))
+		respond(s.serveForwarded(ctx, payload, startedAt))
 	}()
 	return cancel
 }

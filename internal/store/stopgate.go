@@ -58,11 +58,15 @@ func (s *Server) handleStopNotice(peerName string) stopState {
 
 // waitUntilDispensable returns once the store keeps its quorum without the node, has none to keep, or is stopping as a whole.
 // After peerReturnTimeout or maxStopDelay it seals the disk instead. The node must keep running meanwhile, and stop afterwards.
+// An interrupted node first finishes its recovery: the return of a restarted peer interrupts the rest of a bare majority.
 func (s *Server) waitUntilDispensable(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxStopDelay)
 	defer cancel()
 	var votingPeers []string
-	for returnDeadline := time.Now().Add(peerReturnTimeout); s.acceptor.IsRecovered(); sleepUnlessDone(ctx, stopPollInterval) {
+	for returnDeadline := time.Now().Add(peerReturnTimeout); s.acceptor.IsCurrent(); sleepUnlessDone(ctx, stopPollInterval) {
+		if s.acceptor.IsRecovering() {
+			returnDeadline = time.Now().Add(peerReturnTimeout)
+		}
 		isOverdue := ctx.Err() != nil || time.Now().After(returnDeadline)
 		if isOverdue {
 			s.logger.Warn("stopping although the store needs this node for its majority")

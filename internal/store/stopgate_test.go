@@ -82,6 +82,22 @@ func TestCleanRestartOfOneNodeOfABareMajority(t *testing.T) {
 	}
 }
 
+func TestRollingRestartOfABareMajority(t *testing.T) {
+	t.Parallel()
+	c := startClusterOnRealDisks(t, 3)
+	c.waitUntilConnected(c.nodes[0], 2)
+	c.waitUntilConnected(c.nodes[1], 2)
+	c.stop(c.nodes[2])
+	c.putOnce("answer")
+	// This is the state in which the restart of node 0 leaves node 1.
+	node := c.nodes[1]
+	node.acceptor.Interrupt(node.acceptor.GetVotingSession())
+	node.waitUntilDispensable(t.Context())
+	c.stop(node)
+	c.start(node)
+	c.expectSaved("answer")
+}
+
 // waitUntilConnected waits until node has dialed peerCount running peers.
 func (c *testCluster) waitUntilConnected(node *testNode, peerCount int) {
 	require.WaitUntil(c.test, testTimeout, "the node is connected to its peers", func() bool {

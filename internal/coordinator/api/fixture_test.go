@@ -32,6 +32,7 @@ type fakeBackend struct {
 	mutex       sync.Mutex
 	records     map[string]*answer.Record
 	scattered   []backend.Query // the queries that would have reached the sites
+	deadlines   []time.Time     // of the contexts of scattered
 	failure     error
 	// store takes the index entries.
 	store kv.Client
@@ -43,7 +44,8 @@ func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.failure == nil && b.records[query.ID] == nil {
-		b.scattered = append(b.scattered, query)
+		deadline, _ := ctx.Deadline()
+		b.scattered, b.deadlines = append(b.scattered, query), append(b.deadlines, deadline)
 		b.records[query.ID] = record
 	}
 	return b.records[query.ID], b.failure

@@ -141,10 +141,10 @@ func decodeForwardedResponse(payload []byte) (response *forwardedResponse, err e
 	return response, err
 }
 
-// ServeForwarded returns the response to the payload of another coordinator's mesh.Request, whose timeout began age ago.
-func (h *Handler) ServeForwarded(ctx context.Context, payload []byte, age time.Duration) mesh.Response {
+// ServeForwarded returns the response to the payload of another coordinator's mesh.Request, whose timeout began at startedAt.
+func (h *Handler) ServeForwarded(ctx context.Context, payload []byte, startedAt time.Time) mesh.Response {
 	response := &forwardedResponse{Headers: http.Header{}}
-	if request, err := decodeForwardedRequest(ctx, payload, age); err != nil {
+	if request, err := decodeForwardedRequest(ctx, payload, startedAt); err != nil {
 		h.server.convertError(err).write(response)
 	} else {
 		h.ServeHTTP(response, request)
@@ -153,8 +153,8 @@ func (h *Handler) ServeForwarded(ctx context.Context, payload []byte, age time.D
 	return mesh.Response{Payload: wire.Marshal(response), IsRetryable: response.Status == http.StatusServiceUnavailable}
 }
 
-func decodeForwardedRequest(ctx context.Context, payload []byte, age time.Duration) (*http.Request, error) {
-	forwarded := &forwardedRequest{startedAt: time.Now().Add(-age)}
+func decodeForwardedRequest(ctx context.Context, payload []byte, startedAt time.Time) (*http.Request, error) {
+	forwarded := &forwardedRequest{startedAt: startedAt}
 	if err := wire.Unmarshal(payload, forwarded); err != nil {
 		return nil, err
 	}
@@ -187,6 +187,15 @@ func (s *server) newGrant(authorized *caller) auth.Grant {
 		return authorized.forwarded.Grant
 	}
 	return s.authenticator.NewGrant(getBearerToken(authorized.request), &authorized.session)
+}
+
+// getStartTime returns when the request's timeout began. The coordinator that forwarded a request reports
+// its failure at the end of that timeout, so no delay in this process may move it.
+func (c *caller) getStartTime() time.Time {
+	if c.forwarded != nil {
+		return c.receivedAt
+	}
+	return time.Now().Add(-c.authenticationTime)
 }
 
 // newQueryID returns the id of a query whose request has none.

@@ -30,7 +30,7 @@ func (f *repeatingForwarder) Forward(request mesh.Request, onResult func(mesh.Re
 		return func() {}
 	}
 	for range 2 {
-		f.response = f.entry.ServeForwarded(context.Background(), request.Payload, request.Age+f.transitTime)
+		f.response = f.entry.ServeForwarded(context.Background(), request.Payload, time.Now().Add(-request.Age-f.transitTime))
 	}
 	onResult(f.response, nil)
 	return func() {}
@@ -82,6 +82,18 @@ func TestForwardedQueryEndsBeforeItsCoordinatorGivesUp(t *testing.T) {
 	forwardedTimeout, entryTimeout := forwarder.requests[0].Timeout, f.backend.scattered[0].Timeout
 	if forwardedTimeout >= 1500*time.Millisecond || entryTimeout+forwarder.transitTime >= forwardedTimeout {
 		t.Errorf("the coordinator waits %v, and the entry has %v after %v in transit", forwardedTimeout, entryTimeout, forwarder.transitTime)
+	}
+}
+
+func TestNoDelayAtTheEntryMovesTheDeadline(t *testing.T) {
+	f, forwarder := newForwardingFixture(t, config.Network{})
+	entry := forwarder.entry
+	forwarder.entry = nil
+	for index, token := range []string{f.gateway, f.clinician} {
+		f.expect(http.StatusServiceUnavailable, token, postQuery, `{"profile": {"cancer_type": "LUAD"}}`)
+		startedAt := time.Now()
+		entry.ServeForwarded(t.Context(), forwarder.requests[index].Payload, startedAt)
+		require.Equal(t, f.backend.deadlines[index].Sub(startedAt), subtractResponseMargin(client.MaxTimeout))
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *server) registerQueryOperations() {
 }
 
 func (s *server) submitQuery(ctx context.Context, input *submission) (*documentOutput, error) {
-	startedAt := time.Now().Add(-getCaller(ctx).authenticationTime)
+	startedAt := getCaller(ctx).getStartTime()
 	query := backend.Query{
 		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: subtractResponseMargin(client.MaxTimeout),
 		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{},
@@ -126,7 +126,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		indexed.Store(proposed)
 		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
 	}
-	record, err := s.submitWithinLimits(ctx, query)
+	record, err := s.submitWithinLimits(lookupContext, query)
 	if ctx.Err() == nil { // otherwise the client has disconnected
 		s.health.recordResult(query.Timeout, record, err)
 	}
@@ -168,15 +168,14 @@ func (s *server) leaseQuota(ctx context.Context, timeout time.Duration) {
 }
 
 // submitWithinLimits counts the profile before any site is asked, because asking spends budget.
+// The deadline of ctx is the request's, and also ends the store's write.
 func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	now := time.Now()
 	query.Phases[timing.PhaseRequest] = now.Sub(getCaller(ctx).receivedAt)
 	if query.Principal.Unlimited {
 		return s.Backend.Submit(ctx, query)
 	}
-	deadline := now.Add(query.Timeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+	deadline, _ := ctx.Deadline()
 	err := s.admitProfile(ctx, &query)
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.

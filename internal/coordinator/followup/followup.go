@@ -228,12 +228,20 @@ func (s *Service) ListStates(ctx context.Context, record *answer.Record) ([]clie
 	return states, nil
 }
 
-// AddRequest requests the follow-up of an answer that is already saved, unless it has one or needs none. It returns the state.
+// AddRequest requests the follow-up of an answer that is already saved, unless that has ended or is not needed. It returns the state.
 func (s *Service) AddRequest(ctx context.Context, first *answer.Record, grant auth.Grant) (client.FollowUp, error) {
-	state, err := s.GetState(ctx, first)
-	isInTime := s.GetTime().Before(getExpiry(first))
-	if err != nil || state.State != client.FollowUpNone || !isInTime || !IsNeeded(first) {
+	requested, err := s.readRequest(ctx, first)
+	if err != nil {
+		return client.FollowUp{}, err
+	}
+	state, err := s.describeRequest(ctx, first, requested)
+	isMissing := state.State == client.FollowUpNone && s.GetTime().Before(getExpiry(first)) && IsNeeded(first)
+	if err != nil || !isMissing && state.State != client.FollowUpPending {
 		return state, err
+	}
+	if requested.grant != nil {
+		// A failed write can have left the listed request on one store node only, so it is written again.
+		grant = *requested.grant
 	}
 	return DescribePending(first), s.writeIndexNames(ctx, s.ListRequestNames(first, grant)...)
 }

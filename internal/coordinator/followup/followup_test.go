@@ -2,10 +2,13 @@ package followup_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tolvera.example/oncopool/client"
@@ -332,5 +335,31 @@ func TestReadsOfTheStoreDoNotGrowWithTheCoordinators(t *testing.T) {
 		if count := n.store.listCount.Load(); count != 2*64 {
 			t.Errorf("the index was read %d times in 20 s, expected twice for each of 64 shards", count)
 		}
+	})
+}
+
+// writeCounter counts the writes that a store client begins.
+type writeCounter struct {
+	kv.Client
+	writeCount int
+}
+
+func (c *writeCounter) Begin(ctx context.Context, key string) kv.Write {
+	c.writeCount++
+	return c.Client.Begin(ctx, key)
+}
+
+// The store also lists a name that a failed write has left on one node, so a listed request may not be durable.
+func TestRepeatedRequestIsWrittenAgainUnderItsFirstGrant(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		n.submitQuery("q", true)
+		store := &writeCounter{Client: n.store}
+		authenticator := require.Value(auth.NewAuthenticator(t.Context(), n.store, "other", "", nil, slog.New(slog.DiscardHandler)))
+		service := followup.Service{Store: store, Backend: n, Authenticator: authenticator, GetTime: time.Now}
+		synctest.Wait()
+		state := require.Value(service.AddRequest(t.Context(), require.Value(n.Get(t.Context(), "q")), auth.Grant{}))
+		require.Equal(t, state.State, client.FollowUpPending)
+		require.Equal(t, store.writeCount, 1)
+		require.Equal(t, len(require.Value(n.store.ListIndex(t.Context(), "follow-up/request/", 10))), 1)
 	})
 }

@@ -99,8 +99,8 @@ func (n *testNetwork) newNode(name string) *testNode {
 		},
 		AcceptRelay: func(string, Conn) transport.Handler { return ignoringHandler },
 		AcceptEntry: func(Conn) transport.Handler { return ignoringHandler },
-		ServeRequest: func(_ []byte, age time.Duration, respond func(Response)) func() {
-			node.servedAges = append(node.servedAges, age)
+		ServeRequest: func(_ []byte, startedAt time.Duration, respond func(Response)) func() {
+			node.servedAges = append(node.servedAges, n.now+clockOffset-startedAt)
 			runAfter(node.serviceTime, func() { respond(Response{Payload: []byte(name), IsRetryable: node.isFailing}) })
 			return func() { node.canceledCount++ }
 		},

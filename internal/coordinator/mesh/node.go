@@ -70,9 +70,9 @@ type Options struct {
 	Witnesses liveness.Asker
 	// ServeCall returns the result of a peer's Call. It must not block.
 	ServeCall func(kind transport.Kind, request []byte) (any, error)
-	// ServeRequest starts the payload of a peer's Forward, whose timeout began age ago. It must not block. It must call
+	// ServeRequest starts the payload of a peer's Forward, whose timeout began when GetTime was startedAt. It must not block. It must call
 	// respond once, also after cancel.
-	ServeRequest func(payload []byte, age time.Duration, respond func(Response)) (cancel func())
+	ServeRequest func(payload []byte, startedAt time.Duration, respond func(Response)) (cancel func())
 }
 
 // Node is one coordinator's part of the mesh. It is safe for concurrent use.

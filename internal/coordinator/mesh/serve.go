@@ -111,7 +111,7 @@ func (n *Node) addServedConn(name string, conn Conn) transport.Handler {
 
 func (n *Node) startServing(source *servedConn, request requestMessage) {
 	table, hasResponded := &n.served, false
-	cancel := n.ServeRequest(request.Payload, max(n.GetTime()-request.StartedAt, 0), func(response Response) {
+	cancel := n.ServeRequest(request.Payload, min(request.StartedAt, n.GetTime()), func(response Response) {
 		wire.SendOrClose(source, kindResponse, wire.Marshal(responseMessage{request.ID, response}))
 		table.mutex.Lock()
 		defer table.mutex.Unlock()

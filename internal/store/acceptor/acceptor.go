@@ -150,7 +150,7 @@ func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermis
 			// A higher ballot has been accepted since, which makes the promise useless.
 			return &protocol.Reply{Status: protocol.StatusUnavailable}, 0
 		}
-		reply.Value = a.decodeContent(request.Key, content)
+		reply.Value = a.decodeValue(request.Key, header, content)
 	}
 	return reply, writeCount
 }
@@ -210,7 +210,7 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 		var content []byte
 		header, content = a.loadRecord(request.Key)
 		if content != nil {
-			reply.Value = a.decodeContent(request.Key, content)
+			reply.Value = a.decodeValue(request.Key, header, content)
 		}
 	} else {
 		header = a.loadHeader(request.Key)
@@ -240,7 +240,7 @@ func (a *Acceptor) execute(request *protocol.Request, mayWrite WritePermission) 
 		return a.listDirectory(request.Position), storedHeader{}
 	case request.Operation == protocol.OperationPublish:
 		return a.handlePublish(request.Directory, mayWrite), storedHeader{}
-	case !mayWrite(request.Key.Space(), request.Key.Name()) || slices.ContainsFunc(request.IndexNames, isIndexNameDenied):
+	case !mayWrite(request.Key.Space(), request.Key.Name()) || slices.ContainsFunc(request.Value.IndexNames, isIndexNameDenied):
 		return &protocol.Reply{Status: protocol.StatusDenied}, storedHeader{}
 	case !a.isPublishable(request):
 		return &protocol.Reply{Status: protocol.StatusUnavailable}, storedHeader{}
@@ -281,14 +281,11 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 		return &protocol.Reply{Status: protocol.StatusRejected, Promised: promised, Header: header.Header}, header
 	case !header.IsVote:
 		header.IsVote = true
+		// A copy from a node of network version 4 came without its index names.
+		a.storeIndexEntries(request.Value.IndexNames)
 		a.apply([]Write{a.setHeader(key, header)})
 	}
 	delete(a.promises, key)
-	for _, indexName := range request.IndexNames {
-		if indexKey := protocol.NewKey(protocol.SpaceValue, indexName); a.getHeader(indexKey).logIndex == 0 {
-			a.storeMark(indexKey)
-		}
-	}
 	return &protocol.Reply{Status: protocol.StatusOK, Header: header.Header}, header
 }
 

@@ -77,8 +77,9 @@ type FetchReply struct {
 
 // FetchedRecord is an encoded protocol.Header and an encoded protocol.Value without chunks.
 type FetchedRecord struct {
-	Header  []byte `cbor:"1,keyasint"`
-	Content []byte `cbor:"2,keyasint"`
+	Header     []byte   `cbor:"1,keyasint"`
+	Content    []byte   `cbor:"2,keyasint"`
+	IndexNames []string `cbor:"3,keyasint,omitempty"`
 }
 
 // NewPullRequest returns the request for the next page of the log of the peer called peerName, or nil if that is not a member.
@@ -189,7 +190,9 @@ func (a *Acceptor) HandleFetch(request *FetchRequest) *FetchReply {
 	byteCount := 0
 	for _, key := range request.Keys {
 		header, content := a.loadRecord(protocol.Key(key))
-		reply.Records = append(reply.Records, FetchedRecord{Header: protocol.AppendHeader(nil, header.Header), Content: content})
+		reply.Records = append(reply.Records, FetchedRecord{
+			Header: protocol.AppendHeader(nil, header.Header), Content: content, IndexNames: a.loadIndexNames(protocol.Key(key), header),
+		})
 		byteCount += len(content)
 		if byteCount >= a.options.Limits.ReplyBytes {
 			break

@@ -25,6 +25,13 @@ func (a *Acceptor) Interrupt(sessionID uint64) bool {
 	return true
 }
 
+// IsCurrent reports whether the node votes, or has been interrupted and has kept its memory.
+func (a *Acceptor) IsCurrent() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.recovery.isComplete || a.recovery.isInterrupted
+}
+
 // DistrustMemory makes an interrupted node recover as after a restart, because its memory is probably from a snapshot.
 // It reports whether the node was interrupted.
 func (a *Acceptor) DistrustMemory() bool {

@@ -159,7 +159,7 @@ func (a *Acceptor) copyRecord(key protocol.Key, record FetchedRecord) error {
 	if err := errors.Join(headerErr, valueErr); err != nil {
 		return fmt.Errorf("fetched record of key %q: %w", key, err)
 	}
-	header.IsVote = false
+	header.IsVote, value.IndexNames = false, record.IndexNames
 	if key.Space() == protocol.SpaceChunk {
 		value = a.expandChainedDelta(key, value)
 	}

@@ -110,7 +110,14 @@ func TestReturningNodeRefutesPresumption(t *testing.T) {
 }
 
 func TestNodesReportMarksUntilTheAbsentNodeReturns(t *testing.T) {
-	s := newScript(100)
+	for _, absentMembers := range [][]string{nil, {"e"}} {
+		s := newScript(100)
+		s.absentMembers = absentMembers
+		expectMarksUntilReturn(t, s)
+	}
+}
+
+func expectMarksUntilReturn(t *testing.T, s *script) {
 	countMarkReports := func() (count int) {
 		for index, node := range s.nodes[:4] {
 			request := &protocol.Request{Operation: protocol.OperationRead, Vector: s.getVector(index), Key: "vunknown", IsPromiseRequested: true}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -20,6 +21,7 @@ const (
 	// prefixVolatileContent replaces prefixContent for a small register. The next version deletes
 	// it, and a deletion among the answers and catalogs makes a compaction rewrite them.
 	prefixVolatileContent = 'm'
+	prefixIndexNames      = 'n' // log index -> protocol.Value.IndexNames in CBOR, if there are any
 )
 
 const maxVolatileBytes = 32 << 10
@@ -163,7 +165,12 @@ func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header p
 			a.mergeMembership(membership)
 		}
 	}
+	a.storeIndexEntries(value.IndexNames)
+	header.HasIndexNames = len(value.IndexNames) > 0
 	writes := a.appendRecord(key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
+	if header.HasIndexNames {
+		writes = append(writes, Write{encodeIndexKey(prefixIndexNames, a.nextLogIndex-1), wire.Marshal(value.IndexNames)})
+	}
 	if previous.logIndex != 0 {
 		writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: previous.encodeContentKey()})
 	}

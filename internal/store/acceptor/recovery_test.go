@@ -22,6 +22,7 @@ type script struct {
 	limits  acceptor.Limits
 
 	mayStoreMarks bool
+	absentMembers []string
 }
 
 func newScript(pageEntryCount int) *script {
@@ -51,6 +52,7 @@ func (s *script) start(index int, disk *acceptortest.Disk) {
 	s.disks[index] = disk
 	s.nodes[index] = require.Value(acceptor.Open(disk, acceptor.Options{
 		Name: s.members[index], Members: s.members, NewSessionID: acceptortest.NewSessionID, Limits: s.limits, StoresMarks: s.mayStoreMarks,
+		AbsentMembers: s.absentMembers,
 	}))
 }
 

@@ -5,7 +5,11 @@
 // interleaving of crashes, lost disks and collections under this rule.
 package collection
 
-import "tolvera.example/oncopool/internal/store/protocol"
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
 
 // State is what a collection knows about one node.
 type State byte
@@ -72,7 +76,12 @@ func FindConfirmedBasis(sources []Source) Basis {
 
 // HasAllMarks reports whether the copies of sources hold a record of each key for which some node holds a vote, confirmed or not.
 // Such a key was promised by a quorum. A promise does not survive a restart, so a restarted source is not current for it.
+// The operator's exclusion of a node says nothing about its unconfirmed votes.
 func HasAllMarks(sources []Source, maxBasis Basis) bool {
+	sources = slices.Clone(sources)
+	for index := range sources {
+		sources[index].IsExcluded = false
+	}
 	return maxBasis >= findConfirmedBasis(sources, func(source Source) State {
 		if source.State == StateRestarted || source.MayLackMarks {
 			return min(source.State, StateOutdated)

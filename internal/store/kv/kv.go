@@ -84,7 +84,7 @@ type Client interface {
 	// ListRegisters returns the sorted keys with prefix of all written registers, and possibly of unfinished writes.
 	ListRegisters(ctx context.Context, prefix string) ([]string, error)
 	// ListIndex returns the first maxCount names with prefix, in ascending order, that writes have passed to Write.SetIndexNames.
-	// They include that of each Commit that has saved its own value, and possibly those of others.
+	// They include those of each saved value, and possibly those of writes that failed, which can disappear again.
 	ListIndex(ctx context.Context, prefix string, maxCount int) ([]string, error)
 	// CompareAndSwap stores data if the version of key is expectedVersion. At most one
 	// caller gets isSwapped for a version. Without it, current is the newer state.
@@ -109,10 +109,11 @@ type Write interface {
 	// GetBase returns such a chunk, or nil if none is known yet. A value that includes it costs almost nothing to send or store.
 	GetBase(family uint64) []byte
 	// SetIndexNames makes Commit store indexNames, which are the keys of no values, in the same requests and fsyncs as
-	// the value.
+	// the value, also if another client completes the write.
 	SetIndexNames(indexNames ...string)
 	// Commit proposes value and returns the value that is durably saved under the key,
-	// which is another one if another writer came first. Call it at most once.
+	// which is another one if another writer came first. Call it at most once. It starts no attempt after
+	// the deadline of ctx or of Begin's context, so a GetOrFence that starts after that deadline is final too.
 	Commit(ctx context.Context, value Value) (Value, error)
 }
 

@@ -35,8 +35,6 @@ type Proposal struct {
 	// ownValue is nil in a write until Propose. swap is nil unless the operation is one.
 	ownValue *protocol.Value
 	swap     *swap
-	// indexNames accompany each accept of a write.
-	indexNames []string
 
 	// request is the only request whose replies count. It is nil once the proposal has ended.
 	request *protocol.Request
@@ -152,9 +150,6 @@ func (p *Proposal) HasReport(nodeIndex int) bool {
 // GetRetryCount returns the number of calls of Retry.
 func (p *Proposal) GetRetryCount() int { return p.retryCount }
 
-// SetIndexNames sets protocol.Request.IndexNames for the later accepts of a write.
-func (p *Proposal) SetIndexNames(indexNames []string) { p.indexNames = indexNames }
-
 // Propose supplies the value of a write. vector is the newest one that the caller knows.
 func (p *Proposal) Propose(value *protocol.Value, vector protocol.Vector) Step {
 	if p.request == nil {
@@ -259,7 +254,7 @@ func (p *Proposal) leaveExhaustedEpoch() {
 // accept asks for votes for value. ballot is the proposal's own, or one under which a node reported value.
 func (p *Proposal) accept(ballot protocol.Ballot, value *protocol.Value) Step {
 	p.proposed = value
-	return p.send(&protocol.Request{Operation: protocol.OperationAccept, Key: p.key, Ballot: ballot, Value: *value, IndexNames: p.indexNames})
+	return p.send(&protocol.Request{Operation: protocol.OperationAccept, Key: p.key, Ballot: ballot, Value: *value})
 }
 
 // canRepeatAccept reports whether the accept of the highest reported ballot can be sent again for its writer,

@@ -94,12 +94,12 @@ func (d *decoder) readPosition() Position {
 
 // AppendHeader appends the encoding of header.
 func AppendHeader(buffer []byte, header Header) []byte {
-	return appendFlags(appendBallot(buffer, header.Ballot), header.IsVote, header.IsChosen)
+	return appendFlags(appendBallot(buffer, header.Ballot), header.IsVote, header.IsChosen, header.HasIndexNames)
 }
 
 func (d *decoder) readHeader() Header {
 	ballot, flags := d.readBallot(), d.ReadUint()
-	return Header{Ballot: ballot, IsVote: flags&1 != 0, IsChosen: flags&2 != 0}
+	return Header{Ballot: ballot, IsVote: flags&1 != 0, IsChosen: flags&2 != 0, HasIndexNames: flags&4 != 0}
 }
 
 // ParseHeader decodes what AppendHeader wrote.
@@ -191,11 +191,7 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = appendVector(append(buffer, Version, MinVersion, byte(request.Operation)), request.Vector)
 	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
 	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested, request.IsPromiseRequested), request.Position)
-	buffer = appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
-	for _, indexName := range request.IndexNames {
-		buffer = varint.AppendBytes(append(buffer, indexNameTag), indexName)
-	}
-	return buffer
+	return appendExtensions(appendDirectory(AppendValue(buffer, &request.Value), request.Directory), extensions{indexNames: request.Value.IndexNames})
 }
 
 // ParseRequest decodes and validates a request. Its byte slices alias data.
@@ -209,7 +205,7 @@ func ParseRequest(data []byte) (*Request, error) {
 	flags := d.ReadUint()
 	request.IsValueRequested, request.IsPromiseRequested = flags&1 != 0, flags&2 != 0
 	request.Position, request.Value, request.Directory = d.readPosition(), d.readValue(), d.readDirectory()
-	request.IndexNames = d.readExtensions()
+	request.Value.IndexNames = d.readExtensions().indexNames
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
 	}
@@ -245,7 +241,7 @@ func (r *Request) validate() error {
 		return fmt.Errorf("key %q names neither a value nor a register", r.Key)
 	}
 	err := CheckLimits(r.Key.Name(), r.Value.Body, r.Value.Chunks)
-	for _, indexName := range r.IndexNames {
+	for _, indexName := range r.Value.IndexNames {
 		err = errors.Join(err, CheckLimits(indexName, nil, nil))
 	}
 	return err
@@ -276,10 +272,11 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	if reply.Status == StatusStaleVector {
 		buffer = varint.AppendBytes(buffer, wire.Marshal(reply.Membership))
 	}
+	var fields extensions
 	if reply.Value != nil {
-		buffer = AppendValue(buffer, reply.Value)
+		buffer, fields.indexNames = AppendValue(buffer, reply.Value), reply.Value.IndexNames
 	}
-	return binary.AppendUvarint(appendDirectory(buffer, reply.Directory), reply.AcceptRate)
+	return appendExtensions(binary.AppendUvarint(appendDirectory(buffer, reply.Directory), reply.AcceptRate), fields)
 }
 
 // ParseReply decodes a reply. The result aliases data.
@@ -299,7 +296,10 @@ func ParseReply(data []byte) (*Reply, error) {
 		reply.Value = new(d.readValue())
 	}
 	reply.Directory, reply.AcceptRate = d.readDirectory(), d.ReadUint()
-	d.readExtensions()
+	fields := d.readExtensions()
+	if reply.Value != nil {
+		reply.Value.IndexNames = fields.indexNames
+	}
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("reply: %w", err)
 	}

@@ -135,6 +135,8 @@ type Header struct {
 	IsVote bool
 	// IsChosen is set if a quorum is known to have voted for Ballot.
 	IsChosen bool
+	// HasIndexNames is set if the node has stored Value.IndexNames with the record.
+	HasIndexNames bool
 }
 
 // Value is the content of a record.
@@ -143,6 +145,9 @@ type Value struct {
 	Hashes []Hash
 	// Chunks is nil or parallel to Hashes. A nil element is a chunk that was not sent.
 	Chunks [][]byte
+	// IndexNames are write-once names, under each of which a node stores a record without a value before it stores this one.
+	// They travel with every accept and every copy, and with each reply until the value is known to be chosen. AppendValue omits them.
+	IndexNames []string
 }
 
 // Operation is what a Request asks for.
@@ -188,8 +193,6 @@ type Request struct {
 	Value              Value
 	Position           Position
 	Directory          []DirectoryEntry
-	// IndexNames are write-once names, under each of which a node stores a record without a value when it grants an accept.
-	IndexNames []string
 }
 
 // Status is the outcome of a Request at one node.

@@ -1,6 +1,10 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"tolvera.example/oncopool/internal/platform/varint"
+)
 
 // A build speaks the protocol versions from MinVersion to Version, and every request states both.
 // An addition that an older receiver may ignore needs no new version: it skips unknown messages, flags,
@@ -21,16 +25,26 @@ func CheckVersions(minVersion, maxVersion uint64) error {
 	return nil
 }
 
-// indexNameTag is the extension field of each of Request.IndexNames.
+// indexNameTag is the extension field of each of Value.IndexNames.
 const indexNameTag = 2
 
-// readExtensions reads the fields that follow the fixed ones of a Request or Reply, and returns those of indexNameTag.
-// Each is a numeric tag and a byte string.
-func (d *decoder) readExtensions() (indexNames []string) {
+// extensions holds the fields that follow the fixed ones of a Request or Reply. Each is a numeric tag and a byte string.
+type extensions struct {
+	indexNames []string
+}
+
+func appendExtensions(buffer []byte, fields extensions) []byte {
+	for _, indexName := range fields.indexNames {
+		buffer = varint.AppendBytes(append(buffer, indexNameTag), indexName)
+	}
+	return buffer
+}
+
+func (d *decoder) readExtensions() (fields extensions) {
 	for d.Len() > 0 {
 		if tag, data := d.ReadUint(), d.ReadBytes(); tag == indexNameTag {
-			indexNames = append(indexNames, string(data))
+			fields.indexNames = append(fields.indexNames, string(data))
 		}
 	}
-	return indexNames
+	return fields
 }

@@ -213,7 +213,7 @@ func (c *Client) run(ctx context.Context, proposal *proposer.Proposal) *proposer
 	if ctx.Err() != nil {
 		return &proposer.Result{Err: c.explain(ctx)}
 	}
-	o := c.newOperation(proposal)
+	o := c.newOperation(ctx, proposal)
 	o.start()
 	return o.wait(ctx)
 }
@@ -250,5 +250,5 @@ func (c *Client) explain(ctx context.Context) error {
 			fmt.Fprintf(&causes, "; %s: %v", link.Peer().Name, *failure)
 		}
 	}
-	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", ctx.Err(), causes.String())
+	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", checkContext(ctx), causes.String())
 }

@@ -239,6 +239,7 @@ func (c *testCluster) abandonWrite(client *Client, key string, voters ...int) {
 	defer c.dropRequests(nil)
 	write := client.Begin(c.ctx, key)
 	_, _ = write.AwaitExisting(c.ctx)
+	write.SetIndexNames("index/" + key)
 	if _, err := write.Commit(c.newContext(testRoundTrip/2), kvtest.NewValue(key)); err == nil {
 		c.test.Fatal("the write ended before its accept arrived")
 	}

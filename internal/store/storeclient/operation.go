@@ -36,6 +36,8 @@ type operation struct {
 
 	mutex    sync.Mutex
 	proposal *proposer.Proposal
+	// contexts holds that of the operation's start, and for a write that of its Commit. The end of either ends the operation.
+	contexts []context.Context
 	// conns carried the latest request.
 	conns connSet
 	// copyConns are older than every ballot of the operation, so a copy needs no restart.
@@ -48,18 +50,21 @@ type operation struct {
 	hasReply bool
 }
 
-func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
+func (c *Client) newOperation(ctx context.Context, proposal *proposer.Proposal) *operation {
 	return &operation{
-		client: c, calls: &callGroup{}, proposal: proposal, conns: getConns(c.ListLinks()), copyConns: c.getCopyConns(),
+		client: c, calls: &callGroup{}, proposal: proposal, contexts: []context.Context{ctx}, conns: getConns(c.ListLinks()), copyConns: c.getCopyConns(),
 		idle: make(chan struct{}), done: make(chan struct{}),
 	}
 }
 
 func (o *operation) start() { o.advance((*proposer.Proposal).Start) }
 
-func (o *operation) propose(value *protocol.Value) {
+func (o *operation) propose(ctx context.Context, value *protocol.Value) {
 	vector := o.client.getVector()
-	o.advance(func(proposal *proposer.Proposal) proposer.Step { return proposal.Propose(value, vector) })
+	o.advance(func(proposal *proposer.Proposal) proposer.Step {
+		o.contexts = append(o.contexts, ctx)
+		return proposal.Propose(value, vector)
+	})
 }
 
 func (o *operation) abort(cause error) {
@@ -115,7 +120,23 @@ func (o *operation) execute(step proposer.Step) {
 	}
 }
 
+// checkContext is ctx.Err, but reads the clock: after a pause of the process, other goroutines can run before the timer of ctx.
+func checkContext(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Err() == nil && !time.Now().Before(deadline) {
+		return context.DeadlineExceeded
+	}
+	return ctx.Err()
+}
+
+// broadcast sends request unless a deadline has passed. An accept that a pause delays after
+// that check had its promises before the deadline, so a later fence is above its ballot.
 func (o *operation) broadcast(request *protocol.Request) {
+	for _, ctx := range o.contexts {
+		if checkContext(ctx) != nil {
+			o.execute(proposer.Step{Result: &proposer.Result{Err: o.client.explain(ctx)}})
+			return
+		}
+	}
 	c, conns := o.client, getConns(o.client.ListLinks())
 	// New connections are the only sign of a restored store, or of a resume of this process from a memory snapshot.
 	if o.proposal.CanRestart() && !conns.isSubsetOf(&o.conns) {

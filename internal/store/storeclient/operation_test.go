@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -103,4 +104,69 @@ func TestConcurrentWritersConverge(t *testing.T) {
 			}
 		}
 	})
+}
+
+// stalledContext has a deadline whose timer never fires, as just after a pause of the process.
+type stalledContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c stalledContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestWriteDoesNotOutbidAFenceAfterItsDeadline(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		writer, reader := c.newClient(), c.newClient()
+		for _, key := range []string{"before-commit", "during-commit"} {
+			ctx := stalledContext{c.ctx, time.Now().Add(500 * time.Millisecond)}
+			write := writer.Begin(ctx, key)
+			_, _ = write.AwaitExisting(ctx)
+			c.dropRequests(func(_ int, request *protocol.Request) bool {
+				return request.Operation == protocol.OperationAccept && !request.Ballot.IsFence()
+			})
+			results := make(chan error, 1)
+			commit := func() {
+				_, err := write.Commit(ctx, kvtest.NewValue(key))
+				results <- err
+			}
+			if key == "during-commit" {
+				go commit()
+			}
+			time.Sleep(time.Until(ctx.deadline))
+			_, err := reader.GetOrFence(c.ctx, key)
+			require.Equal(t, errors.Is(err, kv.ErrNotFound), true)
+			c.dropRequests(nil)
+			if key == "before-commit" {
+				commit()
+			}
+			require.Equal(t, errors.Is(<-results, context.DeadlineExceeded), true)
+			_, err = reader.Get(c.ctx, key)
+			require.Equal(t, errors.Is(err, kv.ErrNotFound), true)
+		}
+	})
+}
+
+func TestCompletedWriteStoresItsIndexNamesOnAQuorum(t *testing.T) {
+	for name, complete := range map[string]func(c *testCluster, client *Client) (kv.Value, error){
+		"read":  func(c *testCluster, client *Client) (kv.Value, error) { return client.Get(c.ctx, "answer") },
+		"write": func(c *testCluster, client *Client) (kv.Value, error) { return c.put(client, "answer") },
+	} {
+		for _, isCopied := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, isCopied), func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, c *testCluster) {
+					c.abandonWrite(c.newClient(), "answer", 0)
+					holderIndex := 0
+					if isCopied {
+						c.restart(c.snapshotDisks(1))
+						holderIndex = 1
+					}
+					c.silenceNodes(1-holderIndex, 4)
+					require.Value(complete(c, c.newClient()))
+					c.silenceNodes(0, 1)
+					names := require.Value(c.newClient().ListIndex(c.ctx, "index/", 10))
+					require.Equal(t, fmt.Sprint(names), "[index/answer]")
+				})
+			})
+		}
+	}
 }

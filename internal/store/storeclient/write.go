@@ -12,7 +12,7 @@ import (
 
 // Begin implements kv.Client. It sends the prepare, so that Commit takes one round trip.
 func (c *Client) Begin(ctx context.Context, key string) kv.Write {
-	o := c.newOperation(proposer.NewWrite(key, c.newOptions()))
+	o := c.newOperation(ctx, proposer.NewWrite(key, c.newOptions()))
 	if err := protocol.CheckLimits(key, nil, nil); err != nil {
 		o.abort(err)
 	} else {
@@ -24,6 +24,7 @@ func (c *Client) Begin(ctx context.Context, key string) kv.Write {
 type write struct {
 	operation    *operation
 	key          string
+	indexNames   []string
 	stopWatching func() bool
 }
 
@@ -43,12 +44,7 @@ func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) {
 	}
 }
 
-func (w *write) SetIndexNames(indexNames ...string) {
-	w.operation.advance(func(proposal *proposer.Proposal) proposer.Step {
-		proposal.SetIndexNames(indexNames)
-		return proposer.Step{}
-	})
-}
+func (w *write) SetIndexNames(indexNames ...string) { w.indexNames = indexNames }
 
 func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 	defer w.stopWatching()
@@ -57,7 +53,7 @@ func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 		w.operation.abort(err)
 		return kv.Value{}, err
 	}
-	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks)}
+	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks), IndexNames: w.indexNames}
 	for index, chunk := range value.Chunks {
 		proposed.Hashes[index] = c.bases.addChunk(chunk)
 		if chunk == nil {
@@ -65,7 +61,7 @@ func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 			proposed.Chunks[index] = []byte{}
 		}
 	}
-	w.operation.propose(proposed)
+	w.operation.propose(ctx, proposed)
 	result := w.operation.wait(ctx)
 	saved, err := c.releaseValue(ctx, result)
 	if err == nil && result.Value == proposed {

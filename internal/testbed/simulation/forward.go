@@ -55,11 +55,11 @@ func (c *coordinatorProcess) submitQuery(t *task, submitted backend.Query) (*ans
 }
 
 // serveRequest is mesh.Options.ServeRequest. It ignores a cancellation, which only saves work.
-func (c *coordinatorProcess) serveRequest(payload []byte, age time.Duration, respond func(mesh.Response)) (cancel func()) {
-	submitted, receivedAt := c.cluster.decodeCall(payload).query, c.now
+func (c *coordinatorProcess) serveRequest(payload []byte, startedAt time.Duration, respond func(mesh.Response)) (cancel func()) {
+	submitted := c.cluster.decodeCall(payload).query
 	c.startTask(func(t *task) {
 		result, byteCount := forwardedCall{err: errTimeout}, 0
-		submitted.Timeout -= age + c.now - receivedAt
+		submitted.Timeout -= c.getTime() - startedAt
 		if submitted.Timeout > 0 {
 			result.record, result.err = c.answerQuery(t, submitted)
 		}
