@@ -1,6 +1,10 @@
 package posterior
 
-import "tolvera.example/oncopool/internal/method/document"
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/document"
+)
 
 // The thresholds of a selection. They state preferences, and none corrects the model.
 const (
@@ -28,6 +32,16 @@ const (
 	significanceLevel = 0.1
 	// UnrecordedDeviation is the standard deviation, in log odds, that a selection adds to each rate for confounders that no record holds.
 	UnrecordedDeviation = 0.1
+)
+
+// The rules of method 5 for small rows. journal/small-rows.md has the measurements behind them.
+const (
+	// A row is small beside one with minAdditionCourses if it has fewer than that, or under 1/smallRowRatio of the other's courses.
+	smallRowRatio = 10
+	// displacementRisk bounds the probability that any of the small rows, by chance, keeps a larger one with an equal rate out of the set.
+	displacementRisk = 0.025
+	// A small row of Constraints.Vetoing competes only if it leads the larger one by Margin with minRivalProbability.
+	minRivalProbability = 0.8
 )
 
 // Minimums of the evidence. Those of a row and of a cancer type's own rates are privacy rules.
@@ -178,3 +192,10 @@ var Constants = []document.Constant{
 	{Name: "confined_deviation", Value: confinedDeviation},
 	{Name: "draw_count", Value: drawCount},
 }
+
+// Version5Constants is Constants for method 5.
+var Version5Constants = slices.Concat(Constants, []document.Constant{
+	{Name: "small_row_ratio", Value: smallRowRatio},
+	{Name: "displacement_risk", Value: displacementRisk},
+	{Name: "min_rival_probability", Value: minRivalProbability},
+})

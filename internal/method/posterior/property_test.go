@@ -69,6 +69,7 @@ func TestFrozenArithmetic(t *testing.T) {
 	digest := sha256.New()
 	for seed := range uint64(300) {
 		q := drawExtremeQuery(seed)
+		q.scope.MethodVersion = 4
 		fit := posterior.Fit(posterior.Summarize(q.packets, q.scope))
 		fmt.Fprintln(digest, fit.Estimates, fit.Covariance, fit.Observed, fit.Shown, fit.SiteCorrelation, fit.ChooseLeadingSet(q.constraints))
 	}

@@ -17,6 +17,9 @@ type Constraints struct {
 	Rivals document.TherapySet
 	// Followers holds the therapies that may only join a leading set after another.
 	Followers document.TherapySet
+	// Exempt holds the therapies against which few courses say nothing, such as those that target a finding of the patient.
+	// Vetoing holds the allowed therapies for which the caller discards a leading set. Method 4 ignores both.
+	Exempt, Vetoing document.TherapySet
 	// Partners is nil, or holds for each therapy those that must join a leading set with it.
 	// A therapy with a partner that is not allowed counts as not allowed.
 	Partners []document.TherapySet
@@ -49,28 +52,31 @@ type Selection struct {
 // selector applies Constraints to a posterior.
 type selector struct {
 	*Posterior
-	// rivals can be the best therapy, and candidates can be suggested.
-	rivals, candidates document.TherapySet
+	constraints *Constraints
+	// rivals can be the best therapy, and candidates can be suggested. contestants holds the rivals that are drawn.
+	rivals, candidates, contestants document.TherapySet
 	// regimens holds the result of getRegimen for each therapy.
 	regimens [document.MaxTherapyCount]document.TherapySet
 }
 
 // ChooseLeadingSet grows a set, each time by the therapy that most raises its probability, until it has the required probability and benefit.
 func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selection) {
-	s := &selector{Posterior: p}
+	s, rules := &selector{Posterior: p, constraints: &constraints}, p.sums.scope.getMethod()
 	for therapy := range p.Estimates {
 		s.regimens[therapy] = constraints.getRegimen(therapy)
 		s.rivals.AddIf(therapy, s.regimens[therapy]&^constraints.Allowed == 0 || constraints.Rivals.Contains(therapy))
 		s.candidates.AddIf(therapy, s.regimens[therapy]&^(constraints.Allowed&p.Shown) == 0)
 	}
+	excluded := rules.findExcludedRivals(s)
+	s.contestants, s.candidates = s.rivals&p.Observed&^excluded, s.candidates&^excluded
 	additions := s.candidates &^ constraints.Followers
 	if additions == 0 || !s.hasSignificantDifference() {
 		return selection
 	}
-	set := p.newGrowingSet(s.rivals & p.Observed)
+	set := p.newGrowingSet(s.contestants)
 	reducedSet := *set // It lacks the additions for which isMinorRow holds.
 	for set.regimenCount < MaxSetSize && s.candidates&^set.members != 0 {
-		next, addedDraws := set.findBestAddition(additions)
+		next, addedDraws := set.findBestAddition(rules.restrictAdditions(s, set.members, additions&^set.members))
 		additions = s.candidates
 		lacksRunnerUp := set.regimenCount == 1 && float64(addedDraws)/drawCount < minRunnerUpGain
 		if selection.IsTentative && (lacksRunnerUp || p.Estimates[next].CourseCount < minAdditionCourses) {
@@ -80,6 +86,9 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 			reducedSet.addRegimen(next, s.regimens[next])
 		}
 		set.addRegimen(next, s.regimens[next])
+		if rules.findDisplacedTherapy(s, set.members) >= 0 {
+			continue
+		}
 		probability, requiredProbability := s.computeSetProbability(set), SetProbability
 		isOutnumbered := s.isOutnumbered(set.members)
 		if set.regimenCount == 1 && !isOutnumbered {

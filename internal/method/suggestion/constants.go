@@ -45,7 +45,7 @@ const (
 // methodJSONByVersion holds the "method" member of an answer.
 var methodJSONByVersion = map[int][]byte{
 	MethodVersion4: document.FormatConstants(MethodVersion4, slices.Concat(posterior.Constants, sensitivity.Constants, constants)),
-	MethodVersion5: document.FormatConstants(MethodVersion5, slices.Concat(posterior.Constants, sensitivity.Constants, constants)),
+	MethodVersion5: document.FormatConstants(MethodVersion5, slices.Concat(posterior.Version5Constants, sensitivity.Constants, constants)),
 }
 
 var constants = []document.Constant{

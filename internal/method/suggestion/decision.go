@@ -36,7 +36,9 @@ type FitCache struct{ pool *pool }
 func (c *FitCache) getPool(inputs *Inputs) *pool {
 	packets := evidence.ListPackets(inputs.Sites)
 	if c.pool == nil || !slices.Equal(c.pool.packets, packets) {
-		c.pool = newPool(packets, posterior.Scope{TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock})
+		c.pool = newPool(packets, posterior.Scope{
+			MethodVersion: inputs.MethodVersion, TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock,
+		})
 	}
 	return c.pool
 }
@@ -52,7 +54,7 @@ func (r *rules) chooseTherapies() choice {
 	if found := r.findCountVeto(); found != nil {
 		return choice{veto: found}
 	}
-	selection := r.fit.ChooseLeadingSet(r.getConstraints())
+	selection := r.chooseLeadingSet()
 	if cause := cmp.Or(r.findObjectionVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies)); cause != "" {
 		return choice{veto: &veto{cause: cause}}
 	}

@@ -10,13 +10,6 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// Rows a and b each have 5 successes in 5 courses, and row c has 12 in 30.
-func TestKnownIssueRowsOfFivePatientsLeadWithTheHighestProbability(t *testing.T) {
-	d := decide("response", nil, slices.Concat(newIncluded(5, "a 1/1, b 1/1, c 2/5"), newIncluded(1, "c 2/5")))
-	t.Log(d.headline)
-	require.KnownIssue(t, summarize(d) == "a b" && d.LeadingProbability == maxProbability, false, true)
-}
-
 // A site that records neither the endpoint nor ECOG reports only the endpoint, so the count of 18 is a lower bound.
 func TestKnownIssueSitesWithoutADimensionAreUndercounted(t *testing.T) {
 	sites := slices.Concat(newAbstained(18, evidence.ReasonDimensionNotRecorded), newAbstained(2, evidence.ReasonEndpointNotRecorded))

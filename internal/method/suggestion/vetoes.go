@@ -82,7 +82,7 @@ func (r *rules) isLoneSmallRow(therapy int) bool {
 func (r *rules) findObjectionVeto(leading []int) string {
 	for _, member := range leading {
 		if objection := r.Assessments[member].Objection; objection != "" {
-			return r.Therapies[member] + " leads, but " + objection
+			return r.Therapies[member] + " " + r.describeRank(member, leading) + ", but " + objection
 		}
 	}
 	return ""
@@ -99,7 +99,8 @@ func (r *rules) findSurvivalVeto(leading []int) string {
 	}
 	for _, member := range leading {
 		if rival := r.findEarlierWinner(member); rival >= 0 {
-			return fmt.Sprintf("%s leads by survival, which includes the effect of later therapies, but %s did better at 6 months", r.Therapies[member], r.Therapies[rival])
+			return fmt.Sprintf("%s %s by survival, which includes the effect of later therapies, but %s did better at 6 months",
+				r.Therapies[member], r.describeRank(member, leading), r.Therapies[rival])
 		}
 	}
 	return ""

@@ -53,7 +53,7 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 }
 
 func summarizeInputs(inputs *answer.Inputs) *posterior.Sums {
-	scope := posterior.Scope{TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock}
+	scope := posterior.Scope{MethodVersion: inputs.MethodVersion, TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock}
 	return posterior.Summarize(evidence.ListPackets(inputs.Sites), scope)
 }
 

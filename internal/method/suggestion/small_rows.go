@@ -1,0 +1,34 @@
+package suggestion
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/posterior"
+)
+
+// chooseLeadingSet tells the selection which therapies would cause a veto, so that a small row of them need not compete.
+func (r *rules) chooseLeadingSet() posterior.Selection {
+	constraints := r.getConstraints()
+	constraints.Exempt = r.targeted
+	for therapy := range r.getRanked().All() {
+		constraints.Vetoing.AddIf(therapy, r.Assessments[therapy].Objection != "")
+	}
+	selection := r.fit.ChooseLeadingSet(constraints)
+	// The fit of the earlier endpoint costs as much as this one, so an escalation does without it.
+	isContradicted := func(therapy int) bool { return r.findEarlierWinner(therapy) >= 0 }
+	if r.Endpoint != survivalEndpoint || !slices.ContainsFunc(selection.Therapies, isContradicted) {
+		return selection
+	}
+	for therapy := range r.getRanked().All() {
+		constraints.Vetoing.AddIf(therapy, isContradicted(therapy))
+	}
+	return r.fit.ChooseLeadingSet(constraints)
+}
+
+// describeRank returns the predicate of a veto's clause about member. Method 4 says that every member leads.
+func (r *rules) describeRank(member int, leading []int) string {
+	if member == leading[0] || r.MethodVersion == MethodVersion4 {
+		return "leads"
+	}
+	return "is among the leading therapies"
+}
