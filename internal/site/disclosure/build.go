@@ -51,6 +51,9 @@ type BuildInput struct {
 	// Previous is the site's latest version, or nil for the first one. It carries
 	// the history of everything that the site has made releasable.
 	Previous *Version
+	// OpenEarlier returns a version that Previous was built on. A build needs it only after a merge of two imported ids.
+	// It returns nil to go without a lost version. An import then leaves that version's releases as they are, and a rebuild leaves them to the next build.
+	OpenEarlier func(number uint64) (*Version, error)
 	// Reverted is nil, or the parent of Previous if the two differ only in their definition, and Definition is the parent's again.
 	// Rebuild then continues the parent's rows and decisions, which the history of Previous contains, so its packets stay paid.
 	Reverted   *Version
@@ -94,9 +97,7 @@ type Draft struct {
 	state         buildState
 	// previousSource is that of input.Previous, until TakePreviousPatients.
 	previousSource *cohort.Source
-	// successors is the argument of history.addVersion.
-	successors map[uint32]uint32
-	Identities IdentityCheck
+	Identities     IdentityCheck
 }
 
 // NewDraft validates input. It ignores input.IsUnsent.
@@ -115,21 +116,20 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		// Without the earlier names, therapies get their ids by index, as in format 2.
 		d.previousTable = input.Previous.stored.getNamedTable(input.Definition)
 	}
-	var successors map[uint64]uint64
+	var links []pseudonymLink
 	if input.Previous != nil || len(d.stored.Withdrawn)+len(input.MergedIDs) > 0 {
 		matcher := newPatientMatcher(&d.stored, &input, d.previousTable)
 		matcher.checkIdentities(input.Declarations, d.previousSource)
 		input.Courses, d.Identities = matcher.excludeWithdrawn(), matcher.check
-		successors = matcher.successors
+		links = matcher.links
 	}
 	if d.state.source, err = cohort.NewSource(input.Courses, input.Definition, d.NewHasher(), d.previousTable); err != nil {
 		return nil, err
 	}
 	d.state.source.DefinitionDependentRowCount, d.state.source.DependentTerms = input.DefinitionDependentRowCount, input.DependentTerms
 	d.state.source.ExcludesSecondTargets = config.GetNetworkVersion() >= 3
-	d.successors = convertToIndexes(successors, d.state.source.Pseudonyms)
 	if d.previousTable != nil {
-		d.stored.Links = appendLinks(d.stored.Links, d.successors, d.previousTable)
+		d.stored.Links = appendLinks(d.stored.Links, links, d.state.source.Pseudonyms, d.previousTable)
 	}
 	return d, nil
 }
@@ -177,7 +177,8 @@ func (d *Draft) Summarize() (*Summary, error) {
 func (d *Draft) BuildVersion(ctx context.Context, isUnsent func(evidence.ReleaseID, uint64) bool) (*Version, error) {
 	input, stored := d.input, d.stored
 	input.IsUnsent = isUnsent
-	return finishVersion(ctx, &stored, &input, d.previousTable, d.state, d.successors)
+	stored.AppliedLinkCount = len(stored.Links)
+	return finishVersion(ctx, &stored, &input, d.previousTable, d.state)
 }
 
 // Rebuild computes an evidence version from the courses of input.Previous, to apply
@@ -207,7 +208,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
 	stored.ChangedTerms, stored.ChangedPatientCount = state.source.FindChangedTerms(input.Definition)
-	version, err := finishVersion(context.Background(), stored, &input, previousTable, state, nil)
+	version, err := finishVersion(context.Background(), stored, &input, previousTable, state)
 	if err != nil {
 		return nil, err
 	}
@@ -247,6 +248,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		}
 		stored.Numbers = slices.Clone(previous.stored.Numbers)
 		stored.Format2TherapyCount, stored.Format2GenerationCount = previous.stored.Format2TherapyCount, previous.stored.Format2GenerationCount
+		stored.IndexCounts = map[uint64]int{previous.Number(): len(previous.stored.Table.Pseudonyms)}
+		maps.Copy(stored.IndexCounts, previous.stored.IndexCounts)
 		stored.NoiseGeneration = previous.stored.NoiseGeneration
 		if previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
 			stored.NoiseGeneration = uint16(len(stored.Numbers))
@@ -263,7 +266,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		maps.Copy(stored.WithdrawnSignatures, previous.stored.WithdrawnSignatures)
 		maps.Copy(stored.Aliases, previous.stored.Aliases)
 		if !input.IsFormat3 { // That release dropped both.
-			stored.Links = slices.Clip(previous.stored.Links)
+			stored.Links, stored.AppliedLinkCount = slices.Clip(previous.stored.Links), previous.stored.AppliedLinkCount
 			maps.Copy(stored.RemovedRecords, previous.stored.RemovedRecords)
 		}
 		stored.AbsentWithdrawn, stored.Undeclared = previous.stored.AbsentWithdrawn, previous.stored.Undeclared
@@ -276,18 +279,20 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
 // state.retired is that of input.Previous.
-func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState, successors map[uint32]uint32) (*Version, error) {
+func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState) (*Version, error) {
 	if err := stored.resolveTable(input, previousTable, state); err != nil {
 		return nil, err
 	}
-	earlier := newHistory(len(state.source.Pseudonyms))
+	earlier := newHistory(len(state.source.Pseudonyms), stored.Links)
+	var isRenumbered bool
+	var historyErr error
 	var historyLoad sync.WaitGroup
 	defer historyLoad.Wait()
 	if input.Previous != nil {
 		if input.IsUnsent != nil {
 			stored.PrunedGeneration = uint16(len(stored.Numbers) - 1)
 		}
-		historyLoad.Go(func() { earlier.addVersion(ctx, input.Previous, state.retired, input.IsUnsent, successors) })
+		historyLoad.Go(func() { isRenumbered, historyErr = earlier.addVersion(ctx, input, state.retired) })
 	}
 	version, err := newVersion(stored, input.Key)
 	if err != nil {
@@ -296,6 +301,11 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	historyLoad.Wait()
 	if ctx.Err() != nil { // The history is incomplete.
 		return nil, context.Cause(ctx)
+	} else if historyErr != nil {
+		return nil, historyErr
+	}
+	if isRenumbered {
+		stored.AppliedLinkCount = len(stored.Links)
 	}
 	g := newGuard(version, input, earlier)
 	// The class level is complete before any named dimension, so that a first version's packets at that level do not depend on them.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -46,6 +47,11 @@ var (
 	ErrArchived = errors.New("the evidence version is archived, so no version can be built on it")
 )
 
+// IsLost reports whether err shows that an evidence file is absent or damaged. A damaged header reads as another key.
+func IsLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrKeyChanged)
+}
+
 // storedVersion is the part of an evidence file that serving needs.
 type storedVersion struct {
 	// Numbers maps each generation of Table to its evidence version.
@@ -67,6 +73,10 @@ type storedVersion struct {
 	Aliases cohort.Aliases
 	// Links is sorted by generation.
 	Links []idLink
+	// AppliedLinkCount is the number of Links under which the retired releases are renumbered. It is 0 in a file of an earlier release.
+	AppliedLinkCount int
+	// IndexCounts maps an earlier evidence version to the length of its Table.Pseudonyms. It lacks the versions that precede an earlier release's last build.
+	IndexCounts map[uint64]int
 	// RemovedRecords maps the fingerprint's sum of a removed patient, who alone had that record, to their pseudonym. Only earlier releases added entries.
 	RemovedRecords map[uint64]uint64
 	Table          *cohort.Table

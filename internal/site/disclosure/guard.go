@@ -32,12 +32,9 @@ type guard struct {
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
 	isPruned                      bool
 	exceptions, tallies, sections recordBuilder
-	links                         linkIndex
-	walkResults                   map[[2]uint32]walkResult
 
 	record                          []byte
 	matched, rows, subset, released []cohort.Row
-	unlinked, renumbered, lowest    []cohort.Row
 	matchedHash                     uint64
 	conflicts                       []conflict
 	queue                           [][]uint32
@@ -50,7 +47,6 @@ func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 	g := &guard{
 		version: next, previousVersion: input.Previous, history: earlier, splitter: next.newSplitter(),
 		generation: next.stored.Table.Generation, isPruned: input.IsUnsent != nil,
-		links: newLinkIndex(next.stored.Links, len(next.stored.Table.Pseudonyms)), walkResults: map[[2]uint32]walkResult{},
 	}
 	if input.Previous != nil {
 		g.previousSplitter = input.Previous.newSplitter()
@@ -123,6 +119,7 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 func (g *guard) addCourseMoments(r *release, m *match, omitted []uint32) {
 	g.subset = (&decision{generation: r.Generation, omitted: omitted}).appendReleased(g.subset[:0], g.getRows(m))
 	r.CourseMoments = newSketch(g.subset, r.Endpoint, r.Generation).CourseMoments
+	g.history.setRenumbered(g.renumberRows(&r.sketch, func() []cohort.Row { return g.subset }))
 }
 
 // selectRelease returns an existing or new release that is m without the omitted patients, or nil.
@@ -133,13 +130,13 @@ func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
 	case !previous.isAbstention:
 		// An unsent release is absent, or has been added again under the new generation.
 		kept := g.history.findRelease(previous.courseHash)
-		if kept != nil && kept.Generation == previous.generation && g.reachesFloor(kept, m) {
+		if kept != nil && kept.Generation == previous.generation && g.reachesFloor(kept, m) && g.canReuse(kept) {
 			return kept, previous.omitted
 		}
 	case !g.isPruned: // Otherwise the release that caused the abstention may be gone.
 		return nil, nil
 	}
-	if existing := g.history.findRelease(m.CourseHash); existing != nil {
+	if existing := g.history.findRelease(m.CourseHash); existing != nil && g.canReuse(existing) {
 		return existing, nil
 	}
 	return g.searchRelease(m)
@@ -186,26 +183,30 @@ func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *pr
 	return &previousDecision{d, hashCourses(scratch.rows)}
 }
 
-// searchRelease is selectRelease for a set that is no release. It tries sets of omitted patients by ascending size.
+// searchRelease is selectRelease for a set that is no reusable release. It tries sets of omitted patients by ascending size.
 func (g *guard) searchRelease(m *match) (*release, []uint32) {
 	g.queue = append(g.queue[:0], nil)
 	for probeIndex := 0; probeIndex < len(g.queue); probeIndex++ { //nolint:intrange // The queue grows.
 		omitted, s := g.queue[probeIndex], m.sketch
 		if len(omitted) > 0 {
 			s = s.omitPatients(g.getRows(m), omitted)
-			if existing := g.history.findRelease(s.CourseHash); existing != nil {
-				return existing, omitted
-			}
 		}
-		g.findConflicts(&s, func() []cohort.Row { return g.getRemainingRows(m, omitted) })
-		if len(g.conflicts) == 0 {
-			return g.history.addRelease(&s, m.Query), omitted
+		if existing := g.history.findRelease(s.CourseHash); existing == nil {
+			renumbered := g.findConflicts(&s, func() []cohort.Row { return g.getRemainingRows(m, omitted) })
+			if len(g.conflicts) == 0 {
+				g.history.setRenumbered(renumbered)
+				return g.history.addRelease(&s, m.Query), omitted
+			}
+		} else if g.canReuse(existing) {
+			return existing, omitted
+		} else {
+			g.conflicts = append(g.conflicts[:0], conflict{release: existing})
 		}
 		rows := g.getRemainingRows(m, omitted)
 		for index := range g.conflicts {
 			c := &g.conflicts[index]
 			isSameKind := c.release.Endpoint == s.Endpoint && c.release.ListID == s.ListID
-			if isSameKind && g.reachesFloor(c.release, m) && g.canReplay(rows, c) {
+			if isSameKind && g.reachesFloor(c.release, m) && g.canReplay(rows, c) && g.canReuse(c.release) {
 				return c.release, slices.Concat(omitted, c.getExtra())
 			}
 		}
@@ -215,11 +216,16 @@ func (g *guard) searchRelease(m *match) (*release, []uint32) {
 }
 
 // findConflicts sets g.conflicts to releases that are too near to s, which is no release and summarizes the result of getRows.
-func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) {
-	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other *release) bool { return g.areCoursesNear(getRows(), other) })
-	if len(g.conflicts) == 0 {
-		g.conflicts = g.appendLinkedConflicts(g.conflicts, s, getRows)
+// If there are none, it returns the result of renumberRows.
+func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) *renumberedRelease {
+	areCoursesNear := func(other *release) bool { return g.areCoursesNear(getRows(), other) }
+	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other *release) bool { return s.hasNearCourses(other, areCoursesNear) })
+	if len(g.conflicts) > 0 || g.history.persons == nil {
+		return nil
 	}
+	renumbered := g.renumberRows(s, getRows)
+	g.conflicts = append(g.conflicts, g.history.listPersonConflicts(s, renumbered)...)
+	return renumbered
 }
 
 // canReplay reports whether the conflicting release is rows without the extra

@@ -2,9 +2,9 @@ package disclosure
 
 import (
 	"context"
+	"iter"
 	"slices"
 
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -37,6 +37,8 @@ type retiredRelease struct {
 	Generation                         uint16
 	Endpoint, ListID                   uint8
 	CourseMoments                      [5]uint32
+	// IsRenumbered marks a release of history.renumbered. It precedes its original, which the preceding release requires.
+	IsRenumbered bool
 }
 
 // candidate is what a scan needs to reject a release without reading it.
@@ -76,15 +78,17 @@ type history struct {
 	near, overflowed []uint32
 	// momentsOf holds, by sketch.getMomentsKey, the moments of the retired and the large earlier releases, and of those that have been compared.
 	momentsOf map[uint64]moments
-	// firstRetiredGenerations holds, by patient count, the first generation of the releases that were retired before the previous version.
-	firstRetiredGenerations map[uint32]uint16
+	// persons and renumbered are nil if the site has no links. renumbered holds the results of renumberRelease.
+	persons    personMap
+	renumbered *history
 }
 
-func newHistory(patientCount int) *history {
-	return &history{
-		candidates: make([][minDistance][]candidate, patientCount), isListFull: make([][minDistance]bool, patientCount), momentsOf: map[uint64]moments{},
-		firstRetiredGenerations: map[uint32]uint16{},
+func newHistory(patientCount int, links []idLink) *history {
+	h := &history{candidates: make([][minDistance][]candidate, patientCount), isListFull: make([][minDistance]bool, patientCount), momentsOf: map[uint64]moments{}}
+	if len(links) > 0 {
+		h.persons, h.renumbered = newPersonMap(links, patientCount), newHistory(patientCount, nil)
 	}
+	return h
 }
 
 func (h *history) getRelease(index uint32) *release {
@@ -134,13 +138,10 @@ func (h *history) moveToOverflow(index uint32) bool {
 	return r.isOverflowed
 }
 
-// addVersion adds the retired and the current releases of version, except those that isUnsent, which
-// may be nil, selects. The current ones are recomputed, which keeps them out of its file.
-//
-// successors maps the index of a patient of version to another under which the next version has their courses. A current
-// release with such a patient is also added under those indexes, so that a changed id does not count toward minDistance.
-// It ends early if ctx is done.
-func (h *history) addVersion(ctx context.Context, version *Version, retired []retiredRelease, isUnsent func(evidence.ReleaseID, uint64) bool, successors map[uint32]uint32) {
+// addVersion adds the retired and the current releases of input.Previous, except those that input.IsUnsent selects.
+// The current ones are recomputed, which keeps them out of its file. It returns the result of renumberRetired, and ends early if ctx is done.
+func (h *history) addVersion(ctx context.Context, input *BuildInput, retired []retiredRelease) (isRenumbered bool, err error) {
+	version, isUnsent := input.Previous, input.IsUnsent
 	// A release that precedes a change of the noise variance may have been sent under an
 	// earlier id, and a site of format 2 could not detect a lost ledger file.
 	minGeneration := max(int(version.stored.NoiseGeneration), version.stored.Format2GenerationCount)
@@ -150,28 +151,57 @@ func (h *history) addVersion(ctx context.Context, version *Version, retired []re
 	var scratch Scratch
 	for index := range retired {
 		if r := &retired[index]; !canDrop(r.CourseHash, r.Generation, &scratch) {
-			h.addRetired(&sketch{
+			target := h
+			if r.IsRenumbered {
+				target = h.renumbered
+			}
+			target.addRetired(&sketch{
 				r.CourseHash, r.Mask, r.IndexSquareSum, r.IndexSum, r.PatientCount, r.Prefix, r.NextPatients, r.ClassHashes,
 				r.CourseMoments, r.Generation, r.Endpoint, r.ListID,
 			}, moments{r.Moments, r.StratumMoments, r.CombinationMoments, r.PartnerMoments})
-			if first, isListed := h.firstRetiredGenerations[r.PatientCount]; !isListed || r.Generation < first {
-				h.firstRetiredGenerations[r.PatientCount] = r.Generation
-			}
 		}
 	}
-	type rankedRelease struct {
-		release
-		groupNumber int
-		rank        uint64
-		renumbered  *renumberedRelease
-		moments     *moments
+	if h.persons != nil {
+		firstChangedPatient := h.persons.findFirstDifference(newPersonMap(version.stored.Links[:version.stored.AppliedLinkCount], len(h.persons)))
+		if isRenumbered, err = h.renumberRetired(ctx, version, firstChangedPatient, input.OpenEarlier); err != nil {
+			return false, err
+		}
 	}
-	for releases := range collectFromReleases(version, cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
+	for releases := range version.collectReleases(canDrop, h.persons, true) {
+		if ctx.Err() != nil {
+			break
+		}
+		for index := range releases {
+			// An earlier release has retired a renumbered sketch without a mark, also beside a current original.
+			r := &releases[index]
+			if existing := h.findRelease(r.CourseHash); existing == nil || existing.getMomentsKey() != r.getMomentsKey() {
+				h.addRelease(&r.sketch, r.query).splitTypeEnd = r.splitTypeEnd
+				if r.moments != nil {
+					h.momentsOf[r.getMomentsKey()] = *r.moments
+				}
+			}
+			h.setRenumbered(r.renumbered)
+		}
+	}
+	return isRenumbered, nil
+}
+
+type rankedRelease struct {
+	release
+	groupNumber int
+	rank        uint64
+	renumbered  *renumberedRelease
+	moments     *moments
+}
+
+// collectReleases yields the current releases of v that isExcluded does not select, with repeats. needsMoments adds the moments of the large ones.
+func (v *Version) collectReleases(isExcluded func(courseHash uint64, generation uint16, scratch *Scratch) bool, persons personMap, needsMoments bool) iter.Seq[[]rankedRelease] {
+	return collectFromReleases(v, cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
 		var scratch Scratch
 		var recent, recentParts recentHashes
-		splitter := version.newSplitter()
+		splitter := v.newSplitter()
 		isSkipped := func(courseHash uint64, generation uint16) bool {
-			return !recentParts.addHash(courseHash) || canDrop(courseHash, generation, &scratch)
+			return !recentParts.addHash(courseHash) || isExcluded(courseHash, generation, &scratch)
 		}
 		return func(releases []rankedRelease, r *releaseCursor, _ int) []rankedRelease {
 			insertRelease := func(rows []cohort.Row, generation, splitTypeEnd uint16) {
@@ -181,34 +211,19 @@ func (h *history) addVersion(ctx context.Context, version *Version, retired []re
 					position--
 				}
 				added := release{sketch: newSketch(rows, query.GetEndpoint(), generation), query: query, splitTypeEnd: splitTypeEnd}
-				ranked := rankedRelease{added, r.enumerator.GetGroupNumber(), rank, version.renumberRelease(&added.sketch, rows, successors), nil}
-				if len(rows) >= minEagerRowCount {
-					ranked.moments = new(version.computeMoments(rows))
+				ranked := rankedRelease{added, r.enumerator.GetGroupNumber(), rank, v.renumberRelease(&added.sketch, rows, persons), nil}
+				if needsMoments && len(rows) >= minEagerRowCount {
+					ranked.moments = new(v.computeMoments(rows))
 				}
 				releases = slices.Insert(releases, position, ranked)
 			}
-			if recent.addHash(r.matched.CourseHash) && !canDrop(r.getCourseHash(), r.generation, &scratch) {
+			if recent.addHash(r.matched.CourseHash) && !isExcluded(r.getCourseHash(), r.generation, &scratch) {
 				insertRelease(r.getRows(), r.generation, 0)
 			}
 			splitter.visitOwnReleases(r, isSkipped, insertRelease)
 			return releases
 		}
-	}) {
-		if ctx.Err() != nil {
-			return
-		}
-		for index := range releases {
-			if r := &releases[index]; h.findRelease(r.CourseHash) == nil {
-				if r.renumbered != nil { // It has the same CourseHash, and findRelease returns the last one.
-					h.addRetired(&r.renumbered.sketch, r.renumbered.moments)
-				}
-				h.addRelease(&r.sketch, r.query).splitTypeEnd = r.splitTypeEnd
-				if r.moments != nil {
-					h.momentsOf[r.getMomentsKey()] = *r.moments
-				}
-			}
-		}
-	}
+	})
 }
 
 func (h *history) addRetired(s *sketch, m moments) {
@@ -216,32 +231,9 @@ func (h *history) addRetired(s *sketch, m moments) {
 	h.momentsOf[s.getMomentsKey()] = m
 }
 
-// renumberedRelease is a release with some patients under other indexes. After a merge it can have fewer than minDistance patients.
-type renumberedRelease struct {
-	sketch  sketch
-	moments moments
-}
-
-// renumberRelease returns rows, which original summarizes, under the indexes of successors, or nil if none applies.
-func (v *Version) renumberRelease(original *sketch, rows []cohort.Row, successors map[uint32]uint32) *renumberedRelease {
-	hasSuccessor := func(row cohort.Row) bool { _, isListed := successors[row.Patient]; return isListed }
-	if len(successors) == 0 || !slices.ContainsFunc(rows, hasSuccessor) {
-		return nil
-	}
-	renumbered := slices.Clone(rows)
-	for index, row := range rows {
-		if hasSuccessor(row) {
-			renumbered[index].Patient = successors[row.Patient]
-		}
-	}
-	slices.SortFunc(renumbered, comparePatientIndexes)
-	return &renumberedRelease{newSketch(renumbered, original.Endpoint, original.Generation), v.computeMoments(renumbered)}
-}
-
 // appendConflicts appends, nearest first, the releases whose patients differ from those of s by 1 or 2, and
-// those with the same patients and endpoint that sketch.hasNearCourses selects. Packets of two endpoints count
-// different outcomes, so their difference does not isolate a course's outcome. s must not itself be a release.
-func (h *history) appendConflicts(conflicts []conflict, s *sketch, areCoursesNear func(*release) bool) []conflict {
+// those with the same patients that isNearWithSamePatients selects.
+func (h *history) appendConflicts(conflicts []conflict, s *sketch, isNearWithSamePatients func(*release) bool) []conflict {
 	h.overflowed = h.overflow.appendCandidates(h.overflowed[:0], s)
 	for position, patient := range s.Prefix {
 		for otherPosition, list := range h.candidates[patient][:minDistance-position] {
@@ -262,7 +254,7 @@ func (h *history) appendConflicts(conflicts []conflict, s *sketch, areCoursesNea
 				other := h.getRelease(index)
 				d, isNear := s.comparePatients(&other.sketch)
 				if isNear && d.getDistance() == 0 { // Equal patients have equal prefixes, so the first position finds them.
-					isNear = position == 0 && other.Endpoint == s.Endpoint && s.hasNearCourses(other, areCoursesNear)
+					isNear = position == 0 && isNearWithSamePatients(other)
 				}
 				if isNear && !slices.Contains(conflicts, conflict{d, other}) {
 					conflicts = append(conflicts, conflict{d, other})
@@ -276,14 +268,24 @@ func (h *history) appendConflicts(conflicts []conflict, s *sketch, areCoursesNea
 
 // listRetired returns the releases that no current profile maps to.
 func (h *history) listRetired(getMoments func(*release) moments) (retired []retiredRelease) {
+	appendRetired := func(r *release, m moments, isRenumbered bool) {
+		retired = append(retired, retiredRelease{
+			r.CourseHash, r.Mask, r.IndexSquareSum, m.results, m.strata, m.combinations, m.partners,
+			r.IndexSum, r.PatientCount, r.Prefix, r.ClassHashes, r.NextPatients, r.Generation, r.Endpoint, r.ListID, r.CourseMoments, isRenumbered,
+		})
+	}
 	for index := range h.releaseCount {
-		if r := h.getRelease(index); !r.isCurrent {
-			m := getMoments(r)
-			retired = append(retired, retiredRelease{
-				r.CourseHash, r.Mask, r.IndexSquareSum, m.results, m.strata, m.combinations, m.partners,
-				r.IndexSum, r.PatientCount, r.Prefix, r.ClassHashes, r.NextPatients, r.Generation, r.Endpoint, r.ListID, r.CourseMoments,
-			})
+		r := h.getRelease(index)
+		if r.isCurrent {
+			continue
 		}
+		if h.renumbered != nil && h.findRelease(r.CourseHash) == r {
+			if byPerson := h.renumbered.findRelease(r.CourseHash); byPerson != nil {
+				byPerson.Generation = r.Generation // An import then drops both or neither.
+				appendRetired(byPerson, h.renumbered.momentsOf[byPerson.getMomentsKey()], true)
+			}
+		}
+		appendRetired(r, getMoments(r), false)
 	}
 	return retired
 }

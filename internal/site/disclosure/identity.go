@@ -61,24 +61,6 @@ func mapCourseCounts(table *cohort.Table) map[uint64]int {
 	return courseCounts
 }
 
-// convertToIndexes replaces each pseudonym by its index, and omits a pair without both.
-func convertToIndexes(successors map[uint64]uint64, pseudonyms []uint64) map[uint32]uint32 {
-	if len(successors) == 0 {
-		return nil
-	}
-	indexOf, converted := make(map[uint64]uint32, len(pseudonyms)), map[uint32]uint32{}
-	for index, pseudonym := range pseudonyms {
-		indexOf[pseudonym] = uint32(index)
-	}
-	for patient, successor := range successors {
-		index, isKnown := indexOf[patient]
-		if successorIndex, isSuccessorKnown := indexOf[successor]; isKnown && isSuccessorKnown {
-			converted[index] = successorIndex
-		}
-	}
-	return converted
-}
-
 // patientMatcher matches the patients of an export with those of the previous version, and records the result in stored.
 type patientMatcher struct {
 	stored        *storedVersion
@@ -87,20 +69,20 @@ type patientMatcher struct {
 	// courseIndexes and previousCounts are keyed by the pseudonym of a patient, never by an alias.
 	courseIndexes  map[uint64][]int
 	previousCounts map[uint64]int
-	// successors maps a patient of an earlier version to another who has courses of theirs now.
-	successors map[uint64]uint64
-	check      IdentityCheck
+	// links holds the merges and splits of this import.
+	links []pseudonymLink
+	check IdentityCheck
 }
 
 // newPatientMatcher applies input.MergedIDs. previous can be nil.
 func newPatientMatcher(stored *storedVersion, input *BuildInput, previous *cohort.Table) *patientMatcher {
 	m := &patientMatcher{
 		stored: stored, fingerprinter: newFingerprinter(input.Key, input.Definition), courses: input.Courses,
-		previousCounts: mapCourseCounts(previous), successors: map[uint64]uint64{},
+		previousCounts: mapCourseCounts(previous),
 	}
 	m.mergePatients(input.MergedIDs)
 	stored.Withdrawn = stored.listAllPseudonyms(stored.Withdrawn)
-	m.groupCourses()
+	m.groupCourses(input.MergedIDs)
 	return m
 }
 
@@ -119,14 +101,14 @@ func (m *patientMatcher) mergePatients(mergedIDs map[string]string) {
 			alias, patient = patient, alias
 		}
 		if alias != patient {
-			aliases[alias], m.successors[alias] = patient, patient
+			aliases[alias], m.links = patient, append(m.links, pseudonymLink{alias, patient})
 		}
 	}
 	for alias := range aliases {
 		aliases[alias] = aliases.Resolve(alias)
 	}
-	for alias := range m.successors {
-		m.successors[alias] = aliases[alias]
+	for index, link := range m.links {
+		m.links[index].successor = aliases[link.predecessor]
 	}
 }
 
@@ -141,7 +123,8 @@ func (m *patientMatcher) checkIdentities(declared Declarations, previous *cohort
 }
 
 // groupCourses sets courseIndexes. Two ids that have courses and no link are two patients, as after a merge was undone.
-func (m *patientMatcher) groupCourses() {
+// Each of mergedIDs then belongs to the one for which the export declares it.
+func (m *patientMatcher) groupCourses(mergedIDs map[string]string) {
 	m.courseIndexes = make(map[uint64][]int, len(m.previousCounts))
 	var pseudonym uint64
 	for index := range m.courses {
@@ -150,6 +133,15 @@ func (m *patientMatcher) groupCourses() {
 		}
 		m.courseIndexes[pseudonym] = append(m.courseIndexes[pseudonym], index)
 	}
+	declared := make(map[uint64]uint64, len(mergedIDs))
+	for mergedID, patientID := range mergedIDs {
+		declared[m.fingerprinter.hasher.GetPseudonym(mergedID)] = m.fingerprinter.hasher.GetPseudonym(patientID)
+	}
+	for merged, exported := range declared {
+		if patient, isAlias := m.stored.Aliases[exported]; isAlias && patient == merged && m.courseIndexes[merged] == nil && m.courseIndexes[exported] != nil {
+			m.addAlias(exported, merged)
+		}
+	}
 	for _, alias := range slices.Sorted(maps.Keys(m.stored.Aliases)) {
 		switch patient := m.stored.Aliases[alias]; {
 		case m.courseIndexes[alias] == nil:
@@ -157,7 +149,12 @@ func (m *patientMatcher) groupCourses() {
 			m.addAlias(alias, patient)
 		default:
 			delete(m.stored.Aliases, alias)
-			m.successors[patient] = alias
+			m.links = append(m.links, pseudonymLink{patient, alias})
+		}
+	}
+	for merged, exported := range declared {
+		if _, isAlias := m.stored.Aliases[merged]; isAlias && merged != m.stored.Aliases.Resolve(exported) {
+			m.stored.Aliases[merged] = m.stored.Aliases.Resolve(exported)
 		}
 	}
 }

@@ -23,10 +23,11 @@ func buildSuccessor(t *testing.T, previous *Version, input BuildInput) *Version 
 		input.Definition = testDefinition
 	}
 	input.Number, input.Previous, input.Key = previous.Number()+1, reopenVersion(t, previous), testKey
+	input.OpenEarlier = newAncestorOpener(previous)
 	if input.Courses == nil {
-		return require.Value(Rebuild(input))
+		return recordParent(require.Value(Rebuild(input)), previous)
 	}
-	return require.Value(Build(input))
+	return recordParent(require.Value(Build(input)), previous)
 }
 
 func TestChangedIDDoesNotCountTowardTheDistance(t *testing.T) {

@@ -11,13 +11,14 @@ func (g *guard) checkPartners(r *release, m *match, omitted []uint32) {
 		return
 	}
 	isNear := false
-	g.conflicts = g.history.appendConflicts(g.conflicts[:0], &r.sketch, func(other *release) bool {
+	comparePartners := func(other *release) bool {
 		if other.CourseHash != r.CourseHash && !stored.omitsPartners(other.CourseHash) {
 			own, others := g.version.computeMoments(g.getRemainingRows(m, omitted)), g.getMoments(other)
 			isNear = isNear || areMomentsNear(&own.partners, &others.partners)
 		}
 		return false
-	})
+	}
+	g.conflicts = g.history.appendConflicts(g.conflicts[:0], &r.sketch, func(other *release) bool { return r.hasNearCourses(other, comparePartners) })
 	delete(g.history.momentsOf, r.getMomentsKey()) // They can lack the partners.
 	if isNear {
 		position, _ := slices.BinarySearch(stored.ReleasesWithoutPartners, r.CourseHash)

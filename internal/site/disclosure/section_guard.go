@@ -200,13 +200,18 @@ func (g *guard) canReleasePart(proposal *sectionProposal, s *sketch) bool {
 	if int(s.PatientCount) < g.version.getFloor(proposal.query) {
 		return false
 	}
-	if g.history.findRelease(s.CourseHash) != nil {
-		return true
+	if existing := g.history.findRelease(s.CourseHash); existing != nil {
+		return g.canReuse(existing)
 	}
-	g.findConflicts(s, func() []cohort.Row {
-		return g.splitter.findPartRows(proposal.query, proposal.cancerType, proposal.getLayout(), s.CourseHash)
-	})
+	g.findConflicts(s, g.newPartRowsReader(proposal, s))
 	return len(g.conflicts) == 0
+}
+
+// newPartRowsReader returns a function that returns the rows of s, a block or the remainder of proposal.
+func (g *guard) newPartRowsReader(proposal *sectionProposal, s *sketch) func() []cohort.Row {
+	return func() []cohort.Row {
+		return g.splitter.findPartRows(proposal.query, proposal.cancerType, proposal.getLayout(), s.CourseHash)
+	}
 }
 
 // releaseBlocks adds the blocks and the remainder of proposal to the history and to layout.
@@ -214,6 +219,7 @@ func (g *guard) releaseBlocks(proposal *sectionProposal, layout *blockLayout) {
 	releasePart := func(s *sketch) (generation uint16) {
 		released := g.history.findRelease(s.CourseHash)
 		if released == nil {
+			g.history.setRenumbered(g.renumberRows(s, g.newPartRowsReader(proposal, s)))
 			released = g.history.addRelease(s, proposal.query)
 			released.splitTypeEnd = proposal.cancerType + 1
 		}
@@ -226,8 +232,9 @@ func (g *guard) releaseBlocks(proposal *sectionProposal, layout *blockLayout) {
 	for index := range proposal.blocks {
 		block := &proposal.blocks[index]
 		if block.tally != nil { // An earlier generation may have released the same courses.
+			generation := releasePart(block.sketch)
 			courseHash, _ := cutTallyIdentity(&block.tally)
-			block.tally = append(appendTallyIdentity(nil, courseHash, releasePart(block.sketch)), block.tally...)
+			block.tally = append(appendTallyIdentity(nil, courseHash, generation), block.tally...)
 		}
 		layout.blocks = append(layout.blocks, block.storedBlock)
 	}

@@ -41,10 +41,13 @@ type sketch struct {
 	ListID uint8
 }
 
-// hasNearCourses reports whether 1 or 2 patients have other courses in s than in other, which has the same patients
-// and endpoint. areCoursesNear compares therapies too, so it applies only within one list. Two lists
-// that group the same courses differently reveal no more than one list with a row for every set of drugs.
+// hasNearCourses reports whether 1 or 2 patients have other courses in s than in other, which has the same patients. Packets of two endpoints
+// count different outcomes, so their difference isolates none. areCoursesNear compares therapies too, so it applies only within one list.
+// Two lists that group the same courses differently reveal no more than one list with a row for every set of drugs.
 func (s *sketch) hasNearCourses(other *release, areCoursesNear func(*release) bool) bool {
+	if s.Endpoint != other.Endpoint {
+		return false
+	}
 	if s.ListID == 0 && other.ListID == 0 {
 		return areCoursesNear(other)
 	}

@@ -69,7 +69,7 @@ func importStep(t *testing.T, previous *Version, others []string, step string) (
 	export, declarations, _ := strings.Cut(step, " / ")
 	input := BuildInput{Number: 1, Courses: parseExport(others, export), Definition: testDefinition, Key: testKey, MergedIDs: map[string]string{}}
 	if previous != nil {
-		input.Number, input.Previous = previous.Number()+1, reopenVersion(t, previous)
+		input.Number, input.Previous, input.OpenEarlier = previous.Number()+1, reopenVersion(t, previous), newAncestorOpener(previous)
 	}
 	for declaration := range strings.FieldsSeq(declarations) {
 		switch patientID, target, _ := strings.Cut(declaration, "="); target {
@@ -92,7 +92,7 @@ func importStep(t *testing.T, previous *Version, others []string, step string) (
 	case len(check.Undeclared) > 0:
 		refusal = "undeclared"
 	}
-	return require.Value(draft.BuildVersion(t.Context(), nil)), input.Courses, refusal
+	return recordParent(require.Value(draft.BuildVersion(t.Context(), nil)), previous), input.Courses, refusal
 }
 
 func TestImportStopsUntilAVanishedIDIsDeclared(t *testing.T) {

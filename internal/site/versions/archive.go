@@ -3,7 +3,6 @@ package versions
 import (
 	"context"
 	"errors"
-	"io/fs"
 
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -34,7 +33,7 @@ func (v *Store) archiveSuperseded(ctx context.Context) error {
 		}
 		// The audit export reports a lost or damaged version.
 		err := disclosure.ArchiveFile(v.getPath(name.Number), v.Secret)
-		if isUnreadable := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disclosure.ErrCorrupt) || errors.Is(err, disclosure.ErrKeyChanged); err != nil && !isUnreadable {
+		if err != nil && !disclosure.IsLost(err) {
 			return err
 		}
 	}

@@ -184,6 +184,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return nil, err
 	}
 	input := versions.newBuildInput(&head, previous, current.ComputeRules(versions.cfg), current.Withdrawn)
+	if !options.DiscardGuardHistory {
+		input.OpenEarlier = versions.openRequired
+	}
 	input.Courses, input.MergedIDs = export.Courses, export.MergedPatientIDs
 	input.DefinitionDependentRowCount, input.DependentTerms = export.DefinitionDependentRowCount, export.DependentTerms
 	input.Declarations = disclosure.Declarations{DeletedIDs: export.DeletedPatientIDs, UncountedIDs: export.UncountedPatientIDs, AreRemovalsConfirmed: options.ConfirmRemovals}
@@ -366,6 +369,15 @@ func openPrevious(versions *Store, current *control.Settings, canDiscardHistory 
 		return head, nil, isHeadLost, fmt.Errorf("%w: %w; if the site has not run since a restore, start the site and import again; otherwise %s", ErrHistoryLost, err, HistoryLostAdvice)
 	}
 	return head, previous, isHeadLost, nil
+}
+
+// openRequired is the disclosure.BuildInput.OpenEarlier of an import that may not discard the guard's history.
+func (v *Store) openRequired(number uint64) (*disclosure.Version, error) {
+	version, err := v.OpenWithAnyDefinition(number)
+	if disclosure.IsLost(err) {
+		err = fmt.Errorf("%w: %w; %s", ErrHistoryLost, err, HistoryLostAdvice)
+	}
+	return version, err
 }
 
 // DescribeLostVersion returns the error for a head that does not descend from published.

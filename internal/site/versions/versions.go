@@ -134,6 +134,15 @@ func (v *Store) OpenWithAnyDefinition(number uint64) (*disclosure.Version, error
 	return disclosure.Open(v.getPath(number), v.Secret)
 }
 
+// openUnlessLost returns nil for a version whose file is absent or damaged. The secret must have opened another version.
+func (v *Store) openUnlessLost(number uint64) (*disclosure.Version, error) {
+	version, err := v.OpenWithAnyDefinition(number)
+	if disclosure.IsLost(err) {
+		return nil, nil
+	}
+	return version, err
+}
+
 // OpenNewest loads the newest version on disk, under any definition.
 func (v *Store) OpenNewest() (*disclosure.Version, error) {
 	head, err := v.ReadHead()
@@ -191,7 +200,7 @@ func selectFileFormat(previous *disclosure.Version) int {
 func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules control.BuildRules, withdrawn []uint64) disclosure.BuildInput {
 	input := disclosure.BuildInput{
 		Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn, OmitsSections: selectFileFormat(previous) < disclosure.FileFormat,
-		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance},
+		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, OpenEarlier: v.openUnlessLost,
 	}
 	for _, name := range head.Lineage {
 		input.Number = max(input.Number, name.Number)
