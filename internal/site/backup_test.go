@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -101,6 +102,10 @@ func TestImportBeforeTheFirstStartOfARestoredSiteKeepsItsBackup(t *testing.T) {
 		t.Errorf("the import returned %v, expected ErrBehindStore", err)
 	}
 	s.setBlocked(true, "c0", "c1", "c2", "c3")
+	if _, err := n.tryImport(formatCases(20, 6), options); !errors.Is(err, versions.ErrBehindStore) {
+		t.Errorf("the import without the store returned %v, expected ErrBehindStore", err)
+	}
+	require.NoError(t, os.Remove(filepath.Join(n.cfg.DataDir, datadir.RestoredFileName))) // as in an old disk image
 	require.Value(n.tryImport(formatCases(20, 6), options))
 	expectKeptBackup(errNoCoordinator)
 	require.Value(archive.Backup(t.Context(), n.cfg, path+"-new", readStored))

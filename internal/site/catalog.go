@@ -84,6 +84,9 @@ func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, k
 	description.Definition, description.CatalogKeyID = definition.Key.ID, evidence.NewTokenizer(key).KeyID()
 	description.SetSketch(sketch)
 	for _, part := range parts {
+		if s.pause.isPending() {
+			return nil, errPausedMeanwhile
+		}
 		if err := s.uploadPart(ctx, &part); err != nil {
 			return nil, fmt.Errorf("upload part %d of the catalog: %w", part.Index, err)
 		}

@@ -45,7 +45,7 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 		return s.preloadVersion(*command.Preload)
 	}
 	if command.IsReadOnly {
-		_ = s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)() // the status reports a failure
+		_ = s.flushAuditLog() // the status reports a failure
 		return nil
 	}
 	if command.HoldAtReleaseCount != nil {
@@ -57,29 +57,36 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 	if !command.HasChanges() {
 		return s.reconcileWithRetries(ctx, nil)
 	}
+	action := command.DescribeActionAt(s.view.Load().settings)
 	executeChange := s.changeSettings
 	if command.Mode == control.ModePaused || command.Mode == control.ModeLeft {
 		executeChange = s.executePause
 	}
-	err := executeChange(ctx, command)
+	err := executeChange(ctx, command, action)
 	if err != nil {
 		// The attempt is already in the log. The store may have saved the change without confirming it.
-		_ = s.recordAction(command.Actor, unconfirmedActionPrefix+command.DescribeAction())
+		_ = s.recordAction(command.Actor, unconfirmedActionPrefix+action)
 	}
 	return err
 }
 
 // changeSettings carries out a command that needs the store.
-func (s *site) changeSettings(ctx context.Context, command *control.Command) error {
+func (s *site) changeSettings(ctx context.Context, command *control.Command, action string) error {
 	pauseCount := s.pause.requestCount.Load()
-	if err := s.recordAction(command.Actor, command.DescribeAction()); errors.Is(err, context.DeadlineExceeded) {
+	unlogged, err := s.recordChange(command.Actor, action)
+	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("nothing was changed, because data_dir is blocked; `oncopool site pause` still works: %w", err)
 	}
-	err := s.reconcileWithRetries(ctx, func(current *control.Settings) error {
-		if command.Mode == control.ModeEnabled && s.pause.requestCount.Load() != pauseCount {
-			return errSuperseded
+	err = s.reconcileWithRetries(ctx, func(current *control.Settings) error {
+		if command.Mode == control.ModeEnabled {
+			if s.pause.requestCount.Load() != pauseCount {
+				return errSuperseded
+			}
+			if err := s.pause.syncMarker(); err != nil {
+				return fmt.Errorf("the site stays paused, because the marker of an earlier pause may remain: %w", err)
+			}
 		}
-		return command.ApplyTo(current, s.cfg)
+		return errors.Join(command.ApplyTo(current, s.cfg), current.AddUnloggedAction(unlogged))
 	})
 	if isUnanswered(err) {
 		return fmt.Errorf("the network's store did not confirm %q, so assume that it is not in effect and repeat the command; "+
@@ -110,11 +117,12 @@ func (s *site) checkCommand(command *control.Command) error {
 
 // executePause stops every packet before it touches the disk or the store. A command
 // that only pauses succeeds once either of them holds the pause.
-func (s *site) executePause(ctx context.Context, command *control.Command) error {
+func (s *site) executePause(ctx context.Context, command *control.Command, action string) error {
 	pauseCount := s.pause.requestCount.Add(1)
 	s.updateServedMode()
 	waitForMarker := s.startTask("sync the pause marker", pauseTimeout, s.pause.syncMarker)
-	_ = s.recordAction(command.Actor, command.DescribeAction()) // a failing disk must not prevent a pause
+	unlogged, _ := s.recordChange(command.Actor, action) // a failing disk must not prevent a pause
+	s.pause.unloggedAction.Store(unlogged)
 	err := s.startTask("save the settings", pauseTimeout, func() error {
 		if command.IsOnlyPause() { // reconcile saves a local pause first, so a later enable stays later
 			return s.reconcileWithRetries(ctx, nil)
@@ -141,23 +149,11 @@ func (s *site) savePauseAlone(ctx context.Context) error {
 		return err
 	}
 	stored.Revision++
-	if stored.Mode != control.ModeLeft {
-		stored.Mode = control.ModePaused
-	}
+	s.pause.applyTo(&stored)
 	if _, err := s.settingsRegister.CompareAndSwap(ctx, version, stored); err != nil {
 		return err
 	}
 	return s.ledger.Verify(ctx) // a later process may have read the settings before the swap
-}
-
-// recordAction writes action to the audit log, and waits up to diskTimeout for its sync.
-func (s *site) recordAction(actor, action string) error {
-	s.auditLog.RecordAction(time.Now(), actor, action)
-	err := s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)()
-	if err != nil {
-		s.logger.Error("the audit log has not synced an officer's action", "action", action, "actor", actor, "error", err)
-	}
-	return err
 }
 
 func (s *site) reconcileWithRetries(ctx context.Context, change func(*control.Settings) error) (err error) {

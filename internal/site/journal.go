@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
@@ -52,8 +53,10 @@ func loadHistory(dataDirectory string, auditLog *audit.Log, logger *slog.Logger)
 		logger.Warn("ledger segments end in an incomplete record, as after a power loss", "paths", damagedPaths)
 	}
 	checkpoint, err := ledger.ReadCheckpoint(dataDirectory)
-	if err != nil {
-		logger.Warn("the ledger's checkpoint is unreadable; using the store's budget", "error", err)
+	if durable.IsSystemError(err) {
+		return nil, err
+	} else if err != nil {
+		logger.Warn("the ledger's checkpoint is damaged; using the store's budget", "error", err)
 	}
 	history.AddCheckpoint(checkpoint)
 	auditLog.RecordLedgerStart(time.Now(), digestSum)

@@ -2,14 +2,13 @@ package site
 
 import (
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 )
 
@@ -22,70 +21,79 @@ type localPause struct {
 	requestCount, savedCount atomic.Uint64
 	// fileMutex orders the marker's creation and removal. It is held across fsync.
 	fileMutex sync.Mutex
-	// witnessCheck runs pauseIfStateIsLost before the process first serves. reconcileMutex guards hasWitness.
-	witnessCheck sync.Once
-	hasWitness   bool
+	// unloggedAction is nil, or a pause whose audit row data_dir could not take.
+	unloggedAction atomic.Pointer[control.UnloggedAction]
+	// isWitnessChecked is set once pauseIfStateIsLost has passed. reconcileMutex guards both fields.
+	isWitnessChecked, hasWitness bool
 }
 
-// loadLocalPause takes a marker that cannot be examined for one that exists.
-func loadLocalPause(cfg *config.Site) *localPause {
+func loadLocalPause(cfg *config.Site) (*localPause, error) {
 	pause := &localPause{}
 	for _, directory := range []string{cfg.CredentialsDir, cfg.DataDir} {
 		if directory == "" {
 			continue
 		}
 		path := filepath.Join(directory, datadir.PauseFileName)
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		if isPaused, err := durable.FileExists(path); err != nil {
+			return nil, err
+		} else if isPaused {
 			pause.requestCount.Store(1)
 		}
 		pause.paths = append(pause.paths, path)
 	}
-	return pause
+	return pause, nil
 }
 
 // pauseIfStateIsLost pauses a site whose credentials_dir has been replaced, since the lost one may have held a pending pause.
-func (s *site) pauseIfStateIsLost(hadWitness bool) {
-	if s.cfg.CredentialsDir == "" {
-		return
+func (s *site) pauseIfStateIsLost(hadWitness bool) error {
+	if s.cfg.CredentialsDir == "" || s.pause.isWitnessChecked {
+		return nil
 	}
 	path := filepath.Join(s.cfg.CredentialsDir, datadir.PauseWitnessFileName)
-	if _, err := os.Stat(path); err == nil {
-		s.pause.hasWitness = true
-		return
+	exists, err := durable.FileExists(path)
+	if err != nil {
+		return err
 	}
-	var err error
-	if hadWitness {
+	s.pause.isWitnessChecked = true
+	if hadWitness && !exists {
 		s.logger.Warn("the site is paused, because credentials_dir is new and the earlier one may have held a pause; run `oncopool site enable` to answer again")
 		s.pause.requestCount.Add(1)
 		err = s.pause.syncMarker() // The pause must be durable before the witness is.
 	}
-	if err == nil {
-		err = errors.Join(os.WriteFile(path, nil, 0o600), durable.SyncPath(s.cfg.CredentialsDir))
+	if err == nil && (!hadWitness || !exists) { // The settings name only a witness that is synced.
+		err = durable.CreateMarker(path)
 	}
 	s.pause.hasWitness = err == nil
 	if err != nil {
 		s.logger.Warn("credentials_dir cannot hold a pause", "error", err)
 	}
+	return nil
 }
 
 func (p *localPause) isPending() bool { return p.savedCount.Load() < p.requestCount.Load() }
+
+// applyTo pauses the site in current.
+func (p *localPause) applyTo(current *control.Settings) {
+	if current.Mode != control.ModeLeft {
+		current.Mode = control.ModePaused
+	}
+	_ = current.AddUnloggedAction(p.unloggedAction.Load()) // A pause needs no room for its row.
+}
 
 // syncMarker makes the marker files exist exactly if a pause is pending.
 func (p *localPause) syncMarker() error {
 	p.fileMutex.Lock()
 	defer p.fileMutex.Unlock()
-	var err error
-	isPending := p.isPending()
-	for _, path := range p.paths {
-		if isPending {
-			// No rename: the file must outlive the process even if the fsync never returns.
-			err = errors.Join(err, os.WriteFile(path, nil, 0o600))
-		} else {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
+	updateMarker := durable.RemoveMarker
+	if p.isPending() {
+		updateMarker = durable.CreateMarker
 	}
-	for _, path := range p.paths {
-		err = errors.Join(err, durable.SyncPath(filepath.Dir(path)))
+	// A directory whose disk is blocked must not delay the other one.
+	results := make([]error, len(p.paths))
+	var updates sync.WaitGroup
+	for index, path := range p.paths {
+		updates.Go(func() { results[index] = updateMarker(path) })
 	}
-	return err
+	updates.Wait()
+	return errors.Join(results...)
 }

@@ -101,6 +101,9 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		if err = s.publish(ctx); err != nil && change != nil {
 			err = fmt.Errorf("the settings are saved, but the site could not publish under them: %w", err)
 		}
+		if logErr := s.recordUnloggedActions(ctx); logErr != nil {
+			s.logger.Warn("the store keeps the officer's actions that the audit log lacks", "error", logErr)
+		}
 	}
 	if errors.Is(err, ledger.ErrFenced) {
 		err = fmt.Errorf("%w: %w; stop the process that should not run, then restart the other", node.ErrNeedsOperator, err)
@@ -167,7 +170,9 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	merged := control.MergeSettings(stored, s.settings)
 	merged.RetainPolicy(s.cfg)
 	s.allowanceClock.Advance(&merged.Allowance, s.getUptime())
-	s.pause.witnessCheck.Do(func() { s.pauseIfStateIsLost(merged.HasPauseWitness) })
+	if err := errors.Join(s.pauseIfStateIsLost(merged.HasPauseWitness), s.checkDiskHistory(ctx, &stored, &merged)); err != nil {
+		return err
+	}
 	merged.HasPauseWitness = merged.HasPauseWitness || s.pause.hasWitness
 	if merged.IsEqual(&stored) {
 		s.applySettings(merged)
@@ -175,7 +180,10 @@ func (s *site) recoverSettings(ctx context.Context) error {
 		return err
 	}
 	// The disk comes last, so that a pause reaches the store while the disk is blocked.
-	return errors.Join(s.saveLocalPause(ctx), s.writeLocalSettings())
+	if err := errors.Join(s.saveLocalPause(ctx), s.writeLocalSettings()); err != nil {
+		return err
+	}
+	return s.endDiskCheck()
 }
 
 // saveLocalPause moves a pending pause into the settings.
@@ -185,14 +193,16 @@ func (s *site) saveLocalPause(ctx context.Context) error {
 		return nil
 	}
 	changed := s.settings
-	if changed.Mode != control.ModeLeft {
-		changed.Mode = control.ModePaused
-	}
+	s.pause.applyTo(&changed)
 	if err := s.swapSettings(ctx, changed); err != nil {
 		return err
 	}
 	s.pause.savedCount.Store(requestCount)
-	return s.pause.syncMarker()
+	s.pause.unloggedAction.Store(nil)
+	if err := s.pause.syncMarker(); err != nil {
+		s.logger.Warn("the marker of the saved pause remains until `oncopool site enable`", "error", err)
+	}
+	return nil
 }
 
 func (s *site) acquireBudget(ctx context.Context) error {
@@ -233,10 +243,12 @@ func (s *site) applySettings(current control.Settings) {
 }
 
 func (s *site) writeLocalSettings() error {
-	if local, err := control.ReadLocalSettings(s.cfg); err == nil && local.IsEqual(&s.settings) {
+	if local, err := control.ReadLocalSettings(s.cfg); err == nil && local.IsEqual(&s.settings) && !s.isLocalCopyInDoubt {
 		return nil
 	}
-	return datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), s.settings)
+	err := datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), s.settings)
+	s.isLocalCopyInDoubt = err != nil
+	return err
 }
 
 // serveVersion switches to version. Unless that has registeredNumber, the site refuses every request as paused.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
@@ -19,6 +21,9 @@ import (
 
 // errRemoved does not wrap node.ErrNeedsOperator, so that the site keeps retrying and notices a new enrolment.
 var errRemoved = errors.New("the network's operator removed the site; ask for a new token and run `oncopool enrol` again")
+
+// errPausedMeanwhile ends a publication. The next reconciliation saves the pause first.
+var errPausedMeanwhile = errors.New("the site was paused before it had published its catalog")
 
 // publish registers the newest version under the current settings, and then serves it.
 func (s *site) publish(ctx context.Context) error {
@@ -46,6 +51,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 	if err != nil {
 		return err
 	}
+	prepareErr := s.prepareVersion(ctx, restoreID)
 	mode := s.settings.GetMode(s.cfg)
 	request := wire.RegisterRequest{
 		Incarnation: incarnation, NewestVersion: transport.NewestVersion, DefinitionDigest: s.definitions.Load().Active.HexDigest,
@@ -57,7 +63,6 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 	if isUnconfirmed && mode == control.ModePaused && s.settings.Published.Number > 0 {
 		request.HasLeft = false
 	}
-	prepareErr := s.prepareVersion(ctx)
 	canServe := prepareErr == nil && mode != control.ModeLeft
 	// A restored store can lack a paused site. The catalog that the site had published discloses nothing new.
 	isForgotten := canServe && !request.HasLeft && registered.EvidenceVersion == 0 && s.loaded.Head.GetName() == s.settings.Published
@@ -161,8 +166,10 @@ func (s *site) recordEnrolmentID() { s.attachedEnrolmentID.Store(s.getEnrolmentI
 
 // prepareVersion makes s.loaded a version that may be served under the current
 // settings. If the site is enabled, it records that version as published.
-func (s *site) prepareVersion(ctx context.Context) (err error) {
-	if err := s.loadHead(); err != nil {
+func (s *site) prepareVersion(ctx context.Context, restoreID uint64) (err error) {
+	if err := s.loadHead(); durable.IsSystemError(err) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
 	if err := s.reproducePublished(ctx); err != nil {
@@ -174,6 +181,9 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 	}
 	if !head.IsDescendantOf(s.settings.Published) {
 		return fmt.Errorf("%w: %w; %s", node.ErrNeedsOperator, versions.DescribeLostVersion(&head, s.settings.Published), versions.HistoryLostAdvice)
+	}
+	if err := head.CheckImported(&s.settings); err != nil {
+		return fmt.Errorf("%w: %w; repeat that import, or restore a later backup", node.ErrNeedsOperator, err)
 	}
 	if s.loaded == nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, versions.ErrNoEvidence)
@@ -187,7 +197,12 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 	if s.nextVersionErr, err = s.rebuildVersions(ctx); err != nil {
 		return err
 	}
+	// A rebuild can wait for an import, and a pause is confirmed without waiting for the rebuild.
+	if err := errors.Join(s.saveLocalPause(ctx), s.syncHead(ctx)); err != nil {
+		return err
+	}
 	changed := s.settings
+	changed.Imported, changed.StoreRestoreID = cmp.Or(s.loaded.Head.GetLastImport(), changed.Imported), restoreID
 	changed.ExportedWithdrawnCount = s.loaded.CountExportedWithdrawn()
 	if changed.GetMode(s.cfg) == control.ModeEnabled {
 		if err := s.saveRebuildLog(ctx); err != nil {
@@ -204,13 +219,29 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 		}
 	}
 	if changed.IsEqual(&s.settings) {
-		return nil
+		return s.writeLocalSettings()
 	}
 	return s.saveSettings(ctx, changed)
 }
 
+// syncHead makes the head of s.loaded durable before the store names it. The page cache can show a head that the disk never got.
+func (s *site) syncHead(ctx context.Context) error {
+	name := s.loaded.Head.GetName()
+	if name == s.syncedHead || name == s.settings.Published {
+		return nil
+	}
+	if err := s.versions.SyncHead(ctx, name); err != nil {
+		return fmt.Errorf("sync the head of evidence version %d: %w", name.Number, err)
+	}
+	s.syncedHead = name
+	return nil
+}
+
 // register gives request a sequence number above registeredSequence and above those of this process's earlier requests.
 func (s *site) register(ctx context.Context, request *wire.RegisterRequest, registeredSequence uint64) error {
+	if request.Catalog != nil && s.pause.isPending() {
+		return errPausedMeanwhile
+	}
 	s.lastSequence = max(s.lastSequence, registeredSequence) + 1
 	request.Sequence = s.lastSequence
 	result, err := callStore[wire.RegisterResult](ctx, s.streams, uploadTimeout, wire.KindRegister, request)

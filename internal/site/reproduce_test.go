@@ -182,8 +182,16 @@ func TestSiteThatIsNotEnabledWritesItsRebuildLogBack(t *testing.T) {
 		n.sendCommand(control.Command{Floor: new(5)})
 		s.stop()
 
-		n.restoreAndEnable(backupPath)
+		n.restoreSnapshot("")
+		require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+		n.launchSite(n.cfg, nil).getBudget()
+		if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled}); err == nil || !strings.Contains(err.Error(), "repeat that import") {
+			t.Fatalf("enable returned %v, expected that the disk lacks the last import", err)
+		}
+		n.importCases(formatCases(20, 6)) // It would need DiscardGuardHistory without the log.
+		require.WaitUntil(t, testTimeout, "the site is attached", func() bool { return n.sendCommand(control.Command{}).Problem == "" })
 		n.expectPatientCount(getGroupKey(0), 17)
+		n.expectPatientCount(getGroupKey(1), 6)
 	}
 }
 

@@ -49,6 +49,8 @@ type site struct {
 	preloaded    atomic.Pointer[preloadedVersion]
 	attestations attestationQueue
 	ownsProcess  bool
+	// processID is that of control.UnloggedAction.
+	processID string
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
 	// loadedHead is the head of loaded, for the status, also while the site does not answer.
@@ -82,6 +84,12 @@ type site struct {
 	settingsVersion uint64
 	// loaded is the newest version on disk, or nil. It may not be registered.
 	loaded *versions.Loaded
+	// syncedHead names the last head that this process has made durable.
+	syncedHead control.VersionName
+	// isLocalCopyInDoubt is set from a failed write of the settings to data_dir until one succeeds.
+	isLocalCopyInDoubt bool
+	// isDiskCompared is set once checkDiskHistory has passed, and its result is saved.
+	isDiskCompared bool
 	// outdatedVersion names a version whose rebuild was not the published one, so that it is tried once.
 	outdatedVersion control.VersionName
 	// hasBuiltActiveVersion is set once the process has had a version for the active definition and its settings.
@@ -145,18 +153,24 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	if err != nil {
 		return nil, err
 	}
+	pause, err := loadLocalPause(cfg)
+	if err != nil {
+		return nil, err
+	}
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
-		credentials: runtime.Credentials, pause: loadLocalPause(cfg), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
+		credentials: runtime.Credentials, pause: pause, processID: rand.Text(), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
 	}
 	startedAt := time.Now()
 	s.getUptime = func() time.Duration { return time.Since(startedAt) }
 	s.definitions.Store(definitions.NewSet(runtime.Definition))
 	s.onDefinitionState, s.shouldDefer = s.handleDefinitionState, s.isDefinitionChanging
 	s.recordEnrolmentID()
-	if s.settings, err = versions.ReadSettings(cfg); err != nil {
-		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)
+	if s.settings, err = versions.ReadSettings(cfg); durable.IsSystemError(err) {
+		return nil, err
+	} else if err != nil {
+		s.logger.Warn("the local copy of the settings is damaged; using the store's", "error", err)
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),

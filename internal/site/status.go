@@ -24,6 +24,9 @@ func (s *site) getStatus() control.Status {
 		status.Floor, status.NoiseVariance = current.GetFloor(s.cfg), current.NoiseVariance
 		status.DeniedRequesters = current.Denied
 		status.Warnings = current.ListPolicyWarnings(s.cfg)
+		if current.IsHistoryInDoubt {
+			status.Warnings = append(status.Warnings, control.ErrHistoryInDoubt.Error())
+		}
 	}
 	if s.isOutdated(s.current.Load()) {
 		status.Warnings = append(status.Warnings, "the latest withdrawal or setting is not in effect until the site has rebuilt its evidence")
@@ -52,6 +55,9 @@ func (s *site) checkReadiness() error {
 	}
 	view := s.view.Load()
 	if view.settings != nil {
+		if view.settings.IsHistoryInDoubt {
+			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, control.ErrHistoryInDoubt)
+		}
 		if mode := view.settings.GetMode(s.cfg); mode != control.ModeEnabled {
 			return fmt.Errorf("%w: the site's mode is %q until its privacy officer runs `oncopool site enable`", node.ErrNeedsOperator, mode)
 		}

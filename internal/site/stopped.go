@@ -18,8 +18,8 @@ import (
 
 var errRegistrationChanged = errors.New("the store refused the bounds, because the site's registration changed since it was read")
 
-// RegisterStoredBounds raises the registered bounds of a stopped site to those of the newest version on its disk, as a paused
-// site does. It takes no budget and no incarnation, so it fences no process, and a site that starts meanwhile supersedes it.
+// RegisterStoredBounds raises the registered bounds of a stopped site to those of the newest version on its disk, and names that import
+// in the store, as a paused site does. It takes no budget and no incarnation, so it fences no process, and a site that starts meanwhile supersedes it.
 func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
 	ctx, cancel := context.WithCancel(ctx) // closes the connections
 	defer cancel()
@@ -28,10 +28,37 @@ func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Ru
 		return err
 	}
 	for range commandAttemptCount {
-		if err = raiseBoundExcess(ctx, cfg, runtime, calls); !errors.Is(err, errRegistrationChanged) {
+		err = errors.Join(raiseBoundExcess(ctx, cfg, runtime, calls), saveImportName(ctx, cfg, calls))
+		if !errors.Is(err, errRegistrationChanged) && !errors.Is(err, errSwapConflict) {
 			break
 		}
 	}
+	return err
+}
+
+// saveImportName sets control.Settings.Imported in the store. It keeps the revision, by which a later copy in data_dir prevails over a restored store.
+func saveImportName(ctx context.Context, cfg *config.Site, calls *streams) error {
+	store, err := versions.NewStore(cfg, nil)
+	if err != nil {
+		return err
+	}
+	head, err := store.ReadHead()
+	if err == nil { // A later import may be committing.
+		err = store.SyncHead(ctx, head.GetName())
+	}
+	if err != nil {
+		return err
+	}
+	register := newSettingsRegister(calls, store.Secret)
+	stored, version, err := register.Load(ctx)
+	if err != nil || version == 0 || stored.Imported == head.GetLastImport() {
+		return err
+	}
+	if err := head.CheckStoredSettings(stored, control.Settings{}); err != nil {
+		return err
+	}
+	stored.Imported = head.GetLastImport()
+	_, err = register.CompareAndSwap(ctx, version, stored)
 	return err
 }
 

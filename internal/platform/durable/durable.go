@@ -4,6 +4,7 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -13,6 +14,9 @@ import (
 	"github.com/google/renameio/v2"
 )
 
+// ErrUnsynced means that WriteFile or WriteStream has replaced the file, and that a power loss can undo that.
+var ErrUnsynced = errors.New("replaced but not synced")
+
 // WriteFile replaces path atomically, and returns after the content and the
 // directory entry are on disk. An existing file keeps its mode.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
@@ -20,7 +24,7 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
-	return SyncPath(filepath.Dir(path))
+	return syncRename(path)
 }
 
 // WriteStream is WriteFile for the content that write produces. Only the owner
@@ -37,7 +41,14 @@ func WriteStream(path string, write func(io.Writer) error) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return SyncPath(filepath.Dir(path))
+	return syncRename(path)
+}
+
+func syncRename(path string) error {
+	if err := SyncPath(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%s is %w: %w", path, ErrUnsynced, err)
+	}
+	return nil
 }
 
 // MkdirAll creates path and its missing parents for the owner only, and syncs their entries.
@@ -51,9 +62,12 @@ func MkdirAll(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	// An existing path is synced too, because its creator may have crashed first. The
-	// user need not be able to read the parent, and a read-only one cannot be synced.
-	if err := SyncPath(parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+	return syncWritableDirectory(parent) // An existing path is synced too, because its creator may have crashed first.
+}
+
+// syncWritableDirectory is SyncPath, except that it accepts a directory that the user cannot read, or that is read-only and so cannot be synced.
+func syncWritableDirectory(path string) error {
+	if err := SyncPath(path); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	return nil

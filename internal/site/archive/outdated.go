@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/encryption"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/segment"
@@ -33,19 +34,43 @@ func checkCurrent(ctx context.Context, cfg *config.Site, path string, readStored
 	if !head.IsDescendantOf(settings.Published) {
 		return fmt.Errorf("%w: %w; %s", ErrOutdatedDisk, versions.DescribeLostVersion(&head, settings.Published), versions.HistoryLostAdvice)
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil // path holds no backup that this site could restore.
+	if err := head.CheckImported(&settings); err != nil {
+		return fmt.Errorf("%w: %w; repeat that import, or restore a later backup", ErrOutdatedDisk, err)
 	}
-	defer file.Close()
-	archive, err := openArchive(cfg, file)
-	if err != nil {
-		return nil // It is no backup of this site, or is damaged.
+	if exists, err := durable.FileExists(path); !exists {
+		return err
 	}
+	return durable.ReadChecked(path, func(file *durable.CheckedFile) error {
+		archive, err := openArchive(cfg, file)
+		switch {
+		case durable.IsSystemError(err):
+			return err
+		case errors.Is(err, encryption.ErrWrongKey), errors.Is(err, errOtherLabel):
+			return fmt.Errorf("%s was not replaced, because this site cannot tell what it holds; back up to another file: %w", path, err)
+		case err != nil:
+			return nil //nolint:nilerr // It is no archive, or nothing of it can be restored.
+		}
+		disk := diskState{cfg, versionStore, head, settings}
+		return disk.compareArchive(ctx, archive, path, readStored)
+	})
+}
+
+// diskState is what checkCurrent has read of data_dir.
+type diskState struct {
+	cfg      *config.Site
+	versions *versions.Store
+	head     versions.Head
+	settings control.Settings
+}
+
+// compareArchive refuses to replace archive, the backup at path, if it holds anything that data_dir has lost.
+func (d *diskState) compareArchive(ctx context.Context, archive fs.FS, path string, readStored versions.SettingsReader) error {
+	head, settings := &d.head, d.settings
 	earlierHead, headErr := readArchivedState[versions.Head](archive, datadir.HeadFileName)
 	earlierSettings, settingsErr := readArchivedState[control.Settings](archive, datadir.SettingsFileName)
 	published := earlierSettings.Published
 	isNewer := earlierHead.GetName().Number > head.GetName().Number || published.Number >= settings.Published.Number && !head.IsDescendantOf(published)
+	isNewer = isNewer || earlierHead.GetName().Number == head.GetName().Number && !head.IsDescendantOf(earlierHead.GetLastImport())
 	if headErr == nil && settingsErr == nil && isNewer {
 		return fmt.Errorf("%w: %s holds evidence version %d, and version %d on this disk was not built on it; restore that file, or back up to another one",
 			ErrOutdatedDisk, path, earlierHead.GetName().Number, head.GetName().Number)
@@ -57,11 +82,16 @@ func checkCurrent(ctx context.Context, cfg *config.Site, path string, readStored
 			return fmt.Errorf("%s was not replaced, because only the store can confirm that evidence version %d is built on the published one; "+
 				"back up to another file, or repeat the command when the site has reached the store: %w", path, name.Number, err)
 		}
-		if head.CheckStoredSettings(stored, settings) != nil {
-			return fmt.Errorf("%w: %w; restore %s, start the site, and then import again", ErrOutdatedDisk, versions.DescribeLostVersion(&head, stored.Published), path)
+		if err := head.CheckStoredSettings(stored, settings); err != nil {
+			return fmt.Errorf("%w: %w, after a restore of %s", ErrOutdatedDisk, err, path)
 		}
 	}
-	return checkLogs(cfg, archive, path)
+	if lostPath, err := d.versions.FindLostFile(head, archive); err != nil {
+		return err
+	} else if lostPath != "" {
+		return fmt.Errorf("%w: %s is absent or damaged, and %s holds an intact copy; keep that backup, and back up to another file", ErrOutdatedDisk, lostPath, path)
+	}
+	return checkLogs(d.cfg, archive, path)
 }
 
 // checkLogs refuses to replace archive, the backup at path, if it holds audit rows that data_dir has lost.

@@ -25,6 +25,8 @@ import (
 
 const restoreDirectoryName = "restoring"
 
+var errOtherLabel = errors.New("the archive is no backup of this site")
+
 // RestoreReport is the result of Restore.
 type RestoreReport struct {
 	EvidenceVersion uint64
@@ -37,15 +39,18 @@ type RestoreReport struct {
 // Restore fills the stopped site's data_dir from a backup. It deletes nothing, and keeps a pause,
 // later settings, and the stricter of the backup's and the configuration's policy.
 func Restore(ctx context.Context, cfg *config.Site, path string) (report RestoreReport, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return report, err
-	}
-	defer file.Close()
-	archive, err := openArchive(cfg, file)
-	if err != nil {
-		return report, fmt.Errorf("open the backup %s: %w", path, err)
-	}
+	err = durable.ReadChecked(path, func(file *durable.CheckedFile) error {
+		archive, err := openArchive(cfg, file)
+		if err != nil {
+			return fmt.Errorf("open the backup %s: %w", path, err)
+		}
+		report, err = restoreArchive(ctx, cfg, archive, path)
+		return err
+	})
+	return report, err
+}
+
+func restoreArchive(ctx context.Context, cfg *config.Site, archive fs.FS, path string) (report RestoreReport, err error) {
 	nodeLock, err := node.LockDirectory(cfg.DataDir, node.LockFileName)
 	if err != nil {
 		return report, fmt.Errorf("stop the site before a restore: %w", err)
@@ -73,6 +78,9 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (report Restore
 	if err := recordRestore(staging); err != nil {
 		return report, err
 	}
+	if err := durable.CreateMarker(filepath.Join(cfg.DataDir, datadir.RestoredFileName)); err != nil {
+		return report, err
+	}
 	if report.ReplacedDirectory, err = os.MkdirTemp(cfg.DataDir, "replaced-"); err != nil {
 		return report, err
 	}
@@ -85,22 +93,18 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (report Restore
 	return report, moveEntries(slices.All(backupEntries), staging, cfg.DataDir)
 }
 
-func openArchive(cfg *config.Site, file *os.File) (*zip.Reader, error) {
-	info, err := file.Stat()
+func openArchive(cfg *config.Site, file *durable.CheckedFile) (*zip.Reader, error) {
+	prefix, err := io.ReadAll(io.NewSectionReader(file, 0, int64(encryption.PrefixSize)))
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := io.ReadAll(io.LimitReader(file, int64(encryption.PrefixSize)))
-	if err != nil {
-		return nil, err
-	}
-	content, version := io.NewSectionReader(file, 0, info.Size()), plaintextBackupVersion
+	content, version := io.NewSectionReader(file, 0, file.Size()), plaintextBackupVersion
 	if encryption.IsEncrypted(prefix) {
 		key, err := deriveBackupKey(cfg)
 		if err != nil {
 			return nil, err
 		}
-		if content, err = encryption.NewReaderAt(file, info.Size(), key); err != nil {
+		if content, err = encryption.NewReaderAt(file, file.Size(), key); err != nil {
 			return nil, fmt.Errorf("it is damaged, or secret_file %s is not the original: %w", cfg.SecretFile, err)
 		}
 		version = backupVersion
@@ -110,7 +114,7 @@ func openArchive(cfg *config.Site, file *os.File) (*zip.Reader, error) {
 		return nil, err
 	}
 	if expected := fmt.Sprintf(backupCommentFormat, version, cfg.Name); archive.Comment != expected {
-		return nil, fmt.Errorf("it is labelled %q, expected %q", archive.Comment, expected)
+		return nil, fmt.Errorf("%w: it is labelled %q, expected %q", errOtherLabel, archive.Comment, expected)
 	}
 	return archive, nil
 }

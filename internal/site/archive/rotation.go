@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -46,8 +47,10 @@ func RotateBackups(ctx context.Context, cfg *config.Site, directory string, kept
 		return "", err
 	}
 	for _, path := range earlierPaths[:max(0, len(earlierPaths)+1-keptCount)] {
-		if checkCurrent(ctx, cfg, path, readStored) == nil {
+		if checkErr := checkCurrent(ctx, cfg, path, readStored); checkErr == nil {
 			err = errors.Join(err, os.Remove(path))
+		} else if _, isFileError := errors.AsType[*fs.PathError](checkErr); isFileError {
+			err = errors.Join(err, checkErr)
 		}
 	}
 	return newPath, err

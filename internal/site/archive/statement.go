@@ -71,19 +71,22 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 	}
 	for _, number := range slices.Sorted(maps.Keys(sendsByVersion)) {
 		sends := sendsByVersion[number]
+		version, err := s.Versions.OpenWithAnyDefinition(number)
+		if err != nil && !disclosure.IsLost(err) {
+			return nil, err
+		}
 		for _, id := range slices.SortedFunc(maps.Keys(sends.timesByID), func(a, b evidence.ReleaseID) int { return bytes.Compare(a[:], b[:]) }) {
-			statement.Packets = append(statement.Packets, s.describeSends(number, asked, id, sends))
+			statement.Packets = append(statement.Packets, describeSends(version, asked, id, sends))
 		}
 	}
 	return statement, nil
 }
 
-// describeSends recomputes the packet, because the log holds only its release ids.
-func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profile, id evidence.ReleaseID, sends *loggedSends) attestation.SentPacket {
+// describeSends recomputes the packet, because the log holds only its release ids. version is nil if it is lost.
+func describeSends(version *disclosure.Version, asked profile.Profile, id evidence.ReleaseID, sends *loggedSends) attestation.SentPacket {
 	sendCount := len(sends.timesByID[id])
 	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.timesByID[id])}
-	version, err := s.Versions.OpenWithAnyDefinition(versionNumber)
-	if err != nil {
+	if version == nil {
 		return sent
 	}
 	scratch := &disclosure.Scratch{}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,11 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 )
+
+// ErrHistoryInDoubt describes Settings.IsHistoryInDoubt.
+var ErrHistoryInDoubt = errors.New("the site is paused, because its disk and the network's store have both gone back in time, and neither has what happened afterwards. " +
+	"Repeat the imports, withdrawals, denials and other changes since the site's backup; set a limit that allows for the points spent since then " +
+	"with `oncopool site budget --limit`; and then run `oncopool site enable`")
 
 // Command is a request of the site's own operating-system user. A zero field
 // changes nothing, so the zero Command only makes the site publish its newest version.
@@ -118,6 +124,14 @@ func (c *Command) DescribeAction() string {
 	return strings.Join(changes, "; ")
 }
 
+// DescribeActionAt is DescribeAction with the changes that the command implies for current, which is nil while the settings are unknown.
+func (c *Command) DescribeActionAt(current *Settings) string {
+	if (c.BudgetLimit != nil || c.ResetBudgetLimit) && (current == nil || current.Allowance.SumPoints() > 0) {
+		return c.DescribeAction() + "; earlier yearly allowances ended"
+	}
+	return c.DescribeAction()
+}
+
 // ApplyTo makes the command's changes in current. A limit or floor is the officer's
 // confirmation, and replaces the retained one.
 func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
@@ -128,6 +142,10 @@ func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
 		current.BudgetLimit = c.BudgetLimit
 		current.Retained.BudgetLimit, current.Retained.IsDefaultBinding = getConfiguredPolicy(cfg).BudgetLimit, false
 		current.Allowance.YearlyPoints, current.Allowance.PastPoints = 0, 0
+		current.IsHistoryInDoubt = false
+	}
+	if c.Mode == ModeEnabled && current.IsHistoryInDoubt {
+		return ErrHistoryInDoubt
 	}
 	assignIfSet(&current.Allowance.YearlyPoints, c.YearlyAllowance)
 	current.IsGrowthConfirmed = current.IsGrowthConfirmed || c.ConfirmGrowth || c.ResetBudgetLimit

@@ -57,6 +57,8 @@ type Settings struct {
 	Withdrawn []uint64
 	// Published is the newest evidence version that may have been served.
 	Published VersionName
+	// Imported is the newest import that was confirmed, also while the site was paused or stopped. It can be zero after an earlier release.
+	Imported VersionName `cbor:",omitzero"`
 	// MaxPatientCount is the size of the largest published version.
 	MaxPatientCount uint64
 	Retained        RetainedPolicy
@@ -74,6 +76,12 @@ type Settings struct {
 	IsGrowthConfirmed bool      `cbor:",omitempty"`
 	Allowance         Allowance `cbor:",omitzero"`
 	Denied            Denials   `cbor:",omitempty"`
+	// StoreRestoreID is the last restore of the store after which the site has written its budget and settings back.
+	StoreRestoreID uint64 `cbor:",omitempty"`
+	// IsHistoryInDoubt says that the store and data_dir have both gone back in time. The site stays paused until the officer sets its limit.
+	IsHistoryInDoubt bool `cbor:",omitempty"`
+	// UnloggedActions holds the changes whose audit rows data_dir could not take.
+	UnloggedActions []UnloggedAction `cbor:",omitempty"`
 }
 
 // MergeSettings returns the later of stored and local, with the withdrawals of both.
@@ -89,6 +97,9 @@ func MergeSettings(stored, local Settings) Settings {
 		merged.BudgetLimit = selectLowerLimit(stored.BudgetLimit, local.BudgetLimit)
 	}
 	merged.HasPauseWitness = stored.HasPauseWitness || local.HasPauseWitness
+	if stored.Imported.Number > merged.Imported.Number { // An import at a stopped site keeps the revision.
+		merged.Imported = stored.Imported
+	}
 	merged.Withdrawn = mergePseudonyms(stored.Withdrawn, local.Withdrawn)
 	return merged
 }

@@ -22,6 +22,7 @@ const (
 	HeadFileName          = "head.cbor"
 	ImportLockFileName    = "import.lock"
 	HoldLockFileName      = "hold.lock"
+	HeadLockFileName      = "head.lock"
 	SettingsFileName      = "settings.cbor"
 	DefinitionsFileName   = "definitions.cbor"
 	PauseFileName         = "pause-pending"
@@ -30,6 +31,8 @@ const (
 	RefreshLockFileName   = "refresh.lock"
 	// RefreshExportDirectoryName holds a downloaded export during its import.
 	RefreshExportDirectoryName = "refresh-export"
+	// RestoredFileName is an empty file that exists from `site restore` until the site has compared the disk with the store.
+	RestoredFileName = "restored"
 	// LastBackupFileName is an empty file, whose modification time is the end of the last backup.
 	LastBackupFileName = "last-backup"
 )

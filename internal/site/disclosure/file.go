@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -274,19 +273,24 @@ func ArchiveFile(path string, key []byte) error {
 var errSkipFile = errors.New("the file is not needed")
 
 // readFile passes the header and the gob stream of an evidence file to decode, and verifies the whole file.
-func readFile(path string, key []byte, decode func(values io.Reader, header string) error) (fileIdentity, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	plaintext := io.NewSectionReader(file, 0, info.Size())
-	if !hasHeader(file, format2Header) {
-		plaintext, err = encryption.NewReaderAt(file, info.Size(), encryption.DeriveKey(key, encryptionPurpose))
+func readFile(path string, key []byte, decode func(values io.Reader, header string) error) (identity fileIdentity, err error) {
+	err = durable.ReadChecked(path, func(file *durable.CheckedFile) error {
+		identity, err = decodeContent(io.NewSectionReader(file, 0, file.Size()), key, decode)
+		return err
+	})
+	return identity, err
+}
+
+// VerifyContent returns an error for which IsLost holds unless content is an intact evidence file. The caller detects a failed read.
+func VerifyContent(content *io.SectionReader, key []byte) error {
+	_, err := decodeContent(content, key, func(io.Reader, string) error { return nil })
+	return err
+}
+
+func decodeContent(content *io.SectionReader, key []byte, decode func(values io.Reader, header string) error) (_ fileIdentity, err error) {
+	plaintext := content
+	if !hasHeader(content, format2Header) {
+		plaintext, err = encryption.NewReaderAt(content, content.Size(), encryption.DeriveKey(key, encryptionPurpose))
 	}
 	var identity fileIdentity
 	if errors.Is(err, encryption.ErrWrongKey) {

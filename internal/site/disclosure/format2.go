@@ -8,13 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/vocabulary"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -32,17 +32,14 @@ var format2Definition string
 
 // EncryptFile encrypts the evidence file at path in place if it is plaintext.
 func EncryptFile(path string, key []byte) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if !hasHeader(file, format2Header) {
-		return nil
-	}
-	return writeEncrypted(path, key, func(output io.Writer) error {
-		_, err := io.Copy(output, file)
-		return err
+	return durable.ReadChecked(path, func(file *durable.CheckedFile) error {
+		if !hasHeader(file, format2Header) {
+			return nil
+		}
+		return writeEncrypted(path, key, func(output io.Writer) error {
+			_, err := io.Copy(output, io.NewSectionReader(file, 0, file.Size()))
+			return err
+		})
 	})
 }
 

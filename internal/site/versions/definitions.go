@@ -46,15 +46,15 @@ func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
 // definition outside set. After an error it returns the newest version that it has loaded.
 func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Settings, set *definitions.Set, required *definitions.Loaded) (*Loaded, error) {
 	builder := v.WithDefinition(required)
-	loaded = v.updatePair(loaded, current, set)
-	if loaded.Paired != nil || builder.CanServe(loaded, current) {
-		return loaded, nil
+	loaded, err := v.updatePair(loaded, current, set)
+	if err != nil || loaded.Paired != nil || builder.CanServe(loaded, current) {
+		return loaded, err
 	}
 	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)
 	if err != nil {
 		return loaded, err
 	}
-	return v.updatePair(rebuilt, current, set), nil
+	return v.updatePair(rebuilt, current, set)
 }
 
 // NeedsSections reports whether a rebuild would let the version send the sections of a packet.
@@ -71,13 +71,15 @@ func (v *Store) AddSections(ctx context.Context, loaded *Loaded, current *contro
 	return &Loaded{Version: rebuilt.Version, Head: rebuilt.Head}, nil
 }
 
-// updatePair returns loaded with Paired set exactly if the two versions serve the two definitions of set.
-func (v *Store) updatePair(loaded *Loaded, current *control.Settings, set *definitions.Set) *Loaded {
+// updatePair returns loaded with Paired set exactly if the two versions serve the two definitions of set. After an error it returns loaded.
+func (v *Store) updatePair(loaded *Loaded, current *control.Settings, set *definitions.Set) (_ *Loaded, err error) {
 	paired := loaded.Paired
 	if set.Other == nil || loaded.Head.PairedNumber == 0 || loaded.Head.Rules != current.ComputeRules(v.cfg) {
 		paired = nil
 	} else if paired == nil {
-		paired, _ = v.OpenWithAnyDefinition(loaded.Head.PairedNumber) // a rebuild replaces an unreadable one
+		if paired, err = v.openUnlessLost(loaded.Head.PairedNumber); err != nil { // a rebuild replaces a lost one
+			return loaded, err
+		}
 	}
 	canServe := func(newest, earlier *definitions.Loaded) bool {
 		return loaded.CanServe(newest.HexDigest) && paired.CanServe(earlier.HexDigest)
@@ -86,7 +88,7 @@ func (v *Store) updatePair(loaded *Loaded, current *control.Settings, set *defin
 		paired = nil
 	}
 	if paired == loaded.Paired {
-		return loaded
+		return loaded, nil
 	}
-	return &Loaded{loaded.Version, loaded.Head, paired}
+	return &Loaded{loaded.Version, loaded.Head, paired}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -30,7 +31,7 @@ var (
 	ErrHistoryLost   = errors.New("the differencing guard's history is lost")
 )
 
-// ErrUnregistered means that Import stored a version of which the network has neither the catalog nor the bounds.
+// ErrUnregistered means that Import stored a version that a running site does not serve, or of which the network lacks the bounds.
 var ErrUnregistered = errors.New("the import is not in effect yet")
 
 // HistoryLostAdvice completes the message of DescribeLostVersion.
@@ -127,27 +128,37 @@ func Import(ctx context.Context, cfg *config.Site, configured *definition.Defini
 		return report, err
 	}
 	options.OnStage("publishing")
-	status, err := control.SendCommand(ctx, cfg, control.Command{})
+	err = publishImport(ctx, cfg, report, options.RegisterBounds)
 	if archiveErr := versions.archiveSuperseded(ctx); archiveErr != nil {
 		report.Notes = append(report.Notes, importer.Remark{Location: "earlier evidence versions", Reason: "the next import retries to shrink them: " + archiveErr.Error()})
 	}
-	if err != nil {
-		report.PendingReason = err.Error()
-		return report, registerPendingBounds(ctx, cfg, report, options.RegisterBounds)
-	}
-	if status.EvidenceVersion < report.EvidenceVersion {
-		report.PendingReason = status.Problem
-	}
-	return report, nil
+	return report, err
 }
 
-// registerPendingBounds returns nil only if the network's bounds of the site hold for the version of report, which the site has not registered.
-func registerPendingBounds(ctx context.Context, cfg *config.Site, report *ImportReport, registerBounds func(context.Context) error) error {
+// publishImport returns nil only if no later packet counts a course that the version of report has changed, and
+// the store has either that version or its name and bounds. Only a stopped or paused site leaves it unpublished.
+func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, registerBounds func(context.Context) error) error {
+	status, publishErr := control.SendCommand(ctx, cfg, control.Command{})
+	if publishErr == nil {
+		if status.EvidenceVersion < report.EvidenceVersion {
+			report.PendingReason = status.Problem
+		}
+		return nil
+	}
+	report.PendingReason = publishErr.Error()
 	current, err := control.ReadLocalSettings(cfg)
 	if err != nil || registerBounds == nil || current.Published.Number == 0 {
 		return err
 	}
-	if err := registerBounds(ctx); err != nil && report.lastChangeNumber > current.Published.Number {
+	// The store has just responded, so a running site that could not reach it may succeed now.
+	if err = registerBounds(ctx); err == nil && !errors.Is(publishErr, control.ErrNotRunning) {
+		if status, err = control.SendCommand(ctx, cfg, control.Command{}); err == nil {
+			report.PendingReason = status.Problem
+		} else if errors.Is(err, control.ErrNotRunning) {
+			err = nil
+		}
+	}
+	if err != nil && report.lastChangeNumber > current.Published.Number {
 		return fmt.Errorf("%w: evidence version %d is stored, and takes effect when the running site reaches the store. Until then answers describe version %d: %w",
 			ErrUnregistered, report.EvidenceVersion, current.Published.Number, err)
 	}
@@ -182,6 +193,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	head, previous, isHeadLost, err := openPrevious(versions, &current, options.DiscardGuardHistory)
 	if err != nil {
 		return nil, err
+	}
+	if !head.IsDescendantOf(current.Imported) { // That version has sent no packet, so this import replaces it without a loss.
+		head.Lineage = append(head.Lineage, current.Imported)
 	}
 	input := versions.newBuildInput(&head, previous, current.ComputeRules(versions.cfg), current.Withdrawn)
 	if !options.DiscardGuardHistory {
@@ -360,6 +374,9 @@ func openPrevious(versions *Store, current *control.Settings, canDiscardHistory 
 	}
 	if number > 0 {
 		previous, err = versions.OpenWithAnyDefinition(number)
+	}
+	if durable.IsSystemError(err) {
+		return head, nil, false, err
 	}
 	if !head.IsDescendantOf(current.Published) {
 		err, isHeadLost = errors.Join(err, DescribeLostVersion(&head, current.Published)), true

@@ -45,8 +45,10 @@ func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *con
 		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: selectFileFormat(previous.Version)}
 		var reverted *disclosure.Version
 		if number := previous.Head.PairedNumber; number != 0 && previous.Head.Rules == rebuild.Rules {
-			// Without a readable parent, the rebuild only charges more.
-			if parent, err := v.OpenWithAnyDefinition(number); err == nil && parent.CanServe(v.getDefinitionDigest()) {
+			parent, err := v.openUnlessLost(number) // Without it, the rebuild only charges more.
+			if err != nil {
+				return nil, err
+			} else if parent != nil && parent.CanServe(v.getDefinitionDigest()) {
 				reverted, rebuild.RevertedNumber = parent, number
 			}
 		}
@@ -131,8 +133,8 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 		}
 		var reverted *disclosure.Version
 		if rebuild.RevertedNumber != 0 {
-			if reverted, err = v.OpenWithAnyDefinition(rebuild.RevertedNumber); err != nil {
-				return nil, errors.Join(ErrNotReproducible, err)
+			if reverted, err = v.openUnlessLost(rebuild.RevertedNumber); reverted == nil {
+				return nil, cmp.Or(err, ErrNotReproducible)
 			}
 		}
 		return v.WithDefinition(resolved.Active).applyRebuild(previous, reverted, rebuild, encodedFiles)

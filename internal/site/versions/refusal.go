@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/refresh"
 )
 
@@ -42,7 +43,7 @@ func describeInvalidExport(err error, export *importer.Result, options *ImportOp
 // IsRefusal reports whether Import returned err because the export is invalid, incomplete or implausible.
 func IsRefusal(err error) bool {
 	if _, isInvalid := errors.AsType[invalidExportError](err); isInvalid {
-		return !errors.Is(err, context.Canceled)
+		return !errors.Is(err, context.Canceled) && !durable.IsSystemError(err)
 	}
 	refusals := []error{
 		ErrTruncated, ErrMassRemoval, ErrRekeyedIDs, ErrUndeclaredIDs, refresh.ErrChangedRecords, refresh.ErrRemovedCourses, refresh.ErrCopiedPatients,

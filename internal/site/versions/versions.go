@@ -74,6 +74,16 @@ func (h *Head) GetName() control.VersionName {
 	return h.Lineage[len(h.Lineage)-1]
 }
 
+// GetLastImport returns the name of the newest import in the lineage, or the zero name if the head records none.
+func (h *Head) GetLastImport() control.VersionName {
+	for _, name := range slices.Backward(h.Lineage) {
+		if len(h.Imports) > 0 && name.Number == h.Imports[len(h.Imports)-1].EvidenceVersion {
+			return name
+		}
+	}
+	return control.VersionName{}
+}
+
 // IsDescendantOf reports whether the lineage includes published.
 func (h *Head) IsDescendantOf(published control.VersionName) bool {
 	return published.Number == 0 || slices.Contains(h.Lineage, published)
@@ -228,12 +238,6 @@ func (v *Store) writeVersion(version *disclosure.Version) (*disclosure.Version, 
 		return nil, err
 	}
 	return version.MoveToFile(path)
-}
-
-// writeHead is the second step of commit. stored is the result of writeVersion.
-func (v *Store) writeHead(head Head, name control.VersionName, stored *disclosure.Version, rules control.BuildRules) (*Loaded, error) {
-	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), rules
-	return &Loaded{Version: stored, Head: head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
 }
 
 // removePlaintext encrypts the evidence files of format 2, and deletes the temporary files of interrupted

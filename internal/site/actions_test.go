@@ -9,7 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-func TestKnownIssueAuditOmitsTheEndOfAnAllowance(t *testing.T) {
+func TestAuditStatesTheEndOfAnAllowance(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
@@ -19,5 +19,5 @@ func TestKnownIssueAuditOmitsTheEndOfAnAllowance(t *testing.T) {
 	events := n.listEvents(archive.AuditFilter{})
 	action := events[len(events)-1].Action
 	require.Equal(t, strings.HasPrefix(action, "budget limit 500"), true)
-	require.KnownIssue(t, strings.Contains(action, "allowance"), true, false)
+	require.Equal(t, strings.Contains(action, "allowance"), true)
 }
