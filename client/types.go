@@ -223,7 +223,9 @@ type Packet struct {
 	Partners      [][]int        `json:"partners,omitempty" doc:"Triples: the indexes of a therapy and of a partner, and the number of the therapy's courses that included the partner."`
 	Excluded      []int          `json:"excluded,omitempty" doc:"The indexes of the therapies whose courses were left out for an altered target that the profile does not name."`
 	MostlyAltered []int          `json:"mostly_altered,omitempty" doc:"Those of excluded whose target is altered in over half of the site's matching patients."`
-	UnsentBound   int            `json:"unsent_bound,omitempty" doc:"Present if the site's budget made it replay an earlier packet. Its current packet has at most this many more patients, who lower coverage.evidence."`
+	UnsentBound   int            `json:"unsent_bound,omitempty" doc:"Present if the site's budget made it replay an earlier packet. At most this many patients have a course that it lacks, and they lower coverage.evidence."`
+	// UnpaidSections needs method version 5.
+	UnpaidSections []string `json:"unpaid_sections,omitempty" doc:"blocks, earlier or both: sections that the query needs and the site has not paid for. The packet's patients then lower coverage.evidence."`
 }
 
 // Counts is the part of a Packet that its blocks and its earlier packet also have.

@@ -60,7 +60,7 @@ func (s *site) addCatalogs(ctx context.Context, request *wire.RegisterRequest, r
 
 // upgradeSketch replaces a sketch of an earlier release in description.
 func (s *site) upgradeSketch(description *wire.CatalogDescription, version *disclosure.Version, key []byte) error {
-	if description.SketchVersion >= duplicates.SketchVersion || len(key) == 0 {
+	if description.HasStableSketch || len(key) == 0 {
 		return nil
 	}
 	definition := s.definitions.Load().Find(wire.NewDefinitionID(version.DefinitionDigest()))
@@ -95,7 +95,7 @@ func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, k
 }
 
 // getCatalog returns the preloaded catalog of version under key, or builds it.
-func (s *site) getCatalog(definition *definitions.Loaded, version *disclosure.Version, key []byte) (*evidence.Bounds, duplicates.Sketch, error) {
+func (s *site) getCatalog(definition *definitions.Loaded, version *disclosure.Version, key []byte) (*evidence.Bounds, duplicates.Sketches, error) {
 	if preloaded := s.preloaded.Load(); preloaded != nil && preloaded.version == version && bytes.Equal(preloaded.catalogKey, key) {
 		return preloaded.bounds, preloaded.sketch, nil
 	}

@@ -21,7 +21,7 @@ type preloadedVersion struct {
 	version    *disclosure.Version
 	catalogKey []byte
 	bounds     *evidence.Bounds
-	sketch     duplicates.Sketch
+	sketch     duplicates.Sketches
 }
 
 // preloadVersion serves control.Command.Preload. It does not take reconcileMutex, so it delays no command of the officer.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,7 @@ func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now
 	p.waitCount.Store(1)
 	if total := &p.parts[0]; !total.isAllowed() {
 		p.waitCount.Add(1)
+		total.charge.LimitPercent = p.getLimitPercent()
 		p.areSectionsDue = r.ledger.Submit(&total.charge)
 	}
 	if p.areSectionsDue || r.commitPacer.isCongested() {
@@ -106,13 +108,18 @@ func sendDeferral(writer ReplyWriter, requestID uint64) {
 func (p *pendingRelease) submitSections() {
 	sections := p.parts[1:p.partCount]
 	if len(sections) > 0 && sections[0].cached.getKind() == disclosure.PartEarlier {
-		p.submitSection(sections[:1], p.demand.GetEarlierLimitPercent())
+		p.submitSection(evidence.SectionEarlier, sections[:1], p.demand.GetEarlierLimitPercent())
 		sections = sections[1:]
 	}
-	p.submitSection(sections, withholding.BlocksLimitPercent)
+	p.submitSection(evidence.SectionBlocks, sections, withholding.BlocksLimitPercent)
 }
 
-func (p *pendingRelease) submitSection(parts []pendingPart, limitPercent uint64) {
+func (p *pendingRelease) getLimitPercent() uint64 {
+	return p.demand.GetLimitPercent(int32(p.parts[0].cached.getPatientCount()))
+}
+
+// submitSection applies optionalPercent unless the request names section.
+func (p *pendingRelease) submitSection(section evidence.SectionSet, parts []pendingPart, optionalPercent uint64) {
 	charges := make([]*ledger.Charge, 0, maxPartCount)
 	for index := range parts {
 		if !parts[index].isAllowed() {
@@ -123,10 +130,16 @@ func (p *pendingRelease) submitSection(parts []pendingPart, limitPercent uint64)
 		return
 	}
 	p.waitCount.Add(int32(len(charges)))
-	isAdmitted, isBlocked := p.responder.ledger.SubmitOptional(p.parts[0].cached.getID(), charges, limitPercent)
-	if !isAdmitted {
+	isNeeded, submit, limitPercent := p.demand.Sections&section != 0, p.responder.ledger.SubmitOptional, optionalPercent
+	if isNeeded {
+		submit, limitPercent = p.responder.ledger.SubmitNeeded, p.getLimitPercent()
+	}
+	switch isAdmitted, isBlocked := submit(p.parts[0].cached.getID(), charges, limitPercent); {
+	case !isAdmitted:
 		p.waitCount.Add(-int32(len(charges)))
-	} else if isBlocked {
+	case isBlocked && isNeeded:
+		sendDeferral(p.writer, p.requestID)
+	case isBlocked:
 		time.AfterFunc(ledger.OptionalTimeout, p.responder.ledger.RetryBlocked)
 	}
 }
@@ -141,6 +154,10 @@ func (p *pendingRelease) endWait() {
 		p.submitSections()
 		p.endWait()
 		return
+	}
+	// Load is no reason to leave out a needed section.
+	if p.demand.Sections != 0 && slices.ContainsFunc(p.parts[1:p.partCount], func(part pendingPart) bool { return part.outcome == ledger.Deferred }) {
+		p.parts[0].outcome = ledger.Deferred
 	}
 	if p.parts[0].isAllowed() {
 		p.responder.addPacket(p)
@@ -185,7 +202,7 @@ func (p *pendingRelease) sendPacket() {
 	if p.parts[0].outcome == ledger.Released {
 		outcome = outcomeReleased
 	}
-	message, err := p.cache.removeSections(p.entry.getMessage(), omitted)
+	message, err := p.cache.removeSections(p.entry.getMessage(), omitted, p.demand.Sections)
 	if omitted[disclosure.PartTotal] || err != nil {
 		r.sendUnavailable(p.writer, p.requestID)
 	} else {
@@ -204,19 +221,21 @@ func (p *pendingRelease) listOmittedSections() (omitted sectionSet) {
 	return omitted
 }
 
-// removeSections returns message, which holds a packet, without the omitted sections.
-func (c *replyCache) removeSections(message []byte, omitted sectionSet) ([]byte, error) {
+// removeSections returns message, which holds a packet, without the omitted sections. It marks the needed ones of those as unpaid.
+func (c *replyCache) removeSections(message []byte, omitted sectionSet, needed evidence.SectionSet) ([]byte, error) {
 	if omitted == (sectionSet{}) {
 		return message, nil
 	}
 	token, encoded := wire.SplitToken(message)
 	reply, err := evidence.ParseReply(encoded, evidence.PeekTherapyCount(encoded))
+	needed &= reply.Packet.GetSections()
 	if omitted[disclosure.PartEarlier] {
 		reply.Packet.Earlier = nil
 	}
 	if omitted[disclosure.PartBlock] {
 		reply.Packet.Blocks = nil
 	}
+	reply.Packet.UnpaidSections = needed &^ reply.Packet.GetSections()
 	return evidence.AppendReply(append(make([]byte, 0, len(message)), token[:]...), &reply), err
 }
 

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -111,4 +112,19 @@ func TestImportRepeatsARefusedRegistrationOfItsBounds(t *testing.T) {
 			t.Errorf("after %d refusals the import returned %v with the bound excess %d, expected %v, and 32 without an error", refusalCount, err, excess, expectedErr)
 		}
 	}
+}
+
+// The added patients count in no packet until the network lists their therapy.
+func TestBoundExcessCoversPatientsOfAnUnlistedTherapy(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(60))
+	s := n.startSite()
+	s.stop()
+	cases := formatCases(60)
+	for index := range 30 {
+		cases += fmt.Sprintf("added-%d,PAAD,IV,1,gemcitabine,PR,\n", index)
+	}
+	n.importAtStoppedSite(s, cases)
+	require.Equal(t, n.readRegistration().BoundExcess, 32)
 }

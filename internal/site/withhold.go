@@ -12,7 +12,8 @@ import (
 const substituteChunkBytes = 4 << 10
 
 // replaceUnpaidPackets applies withholding.Demand.ChooseAction to each result whose total has a cost and is unpaid.
-// The caller holds the mutex of cache. The ledger still decides the packets that remain.
+// The caller holds the mutex of cache. The ledger still decides the packets that remain, and returns those
+// that concurrent charges have taken beyond the demand's share of the limit.
 func (r *responder) replaceUnpaidPackets(cache *replyCache, requests []wire.Request, results []result) {
 	var status ledger.Status
 	for index := range results {
@@ -38,7 +39,7 @@ func (r *responder) chooseEntry(cache *replyCache, entry cacheEntry, demand with
 		PatientCount: int32(patientCount), Cost: ledger.ComputeCost(patientCount), Spent: status.Spent, Limit: status.SitePoints,
 		TotalBound: cache.version.GetTotalBound(), CoarseBound: entry.getCoarseBound(),
 		HasPaidPacket: func() bool {
-			paidEntry = r.findPaidEntry(cache, entry)
+			paidEntry = r.findPaidEntry(cache, entry, demand.Sections)
 			return paidEntry != nil
 		},
 	})
@@ -53,8 +54,8 @@ func (r *responder) chooseEntry(cache *replyCache, entry cacheEntry, demand with
 	return cache.addSubstitute(entry, &reply, nil)
 }
 
-// findPaidEntry returns a substitute with the last paid packet for the profile of entry, or nil.
-func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry) cacheEntry {
+// findPaidEntry returns a substitute with the last paid packet for the profile of entry, or nil. It marks the needed sections of entry as unpaid.
+func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry, needed evidence.SectionSet) cacheEntry {
 	scratch := &cache.scratch
 	asked, err := profile.ParseKey(string(entry.getKey()))
 	if err != nil || !cache.version.HasSections() { // Before network version 4 a site sends only its current packet.
@@ -63,6 +64,13 @@ func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry) cacheEntr
 	reply, isFound := cache.version.ComputePaidReply(asked, func(id evidence.ReleaseID) bool { return r.ledger.IsReleased(id) }, &scratch.Scratch)
 	if !isFound || !reply.IsOutdated() {
 		return nil
+	}
+	if needed != 0 {
+		current, err := evidence.ParseReply(entry.getReply(), evidence.PeekTherapyCount(entry.getReply()))
+		if err != nil {
+			return nil
+		}
+		reply.Packet.UnpaidSections = needed & current.Packet.GetSections()
 	}
 	scratch.encodedParts = appendParts(scratch.encodedParts[:0], scratch.ListParts())
 	paidEntry := cache.addSubstitute(entry, &reply, scratch.encodedParts)

@@ -104,3 +104,62 @@ func TestExhaustedSiteReplaysOnlyUnchangedPatients(t *testing.T) {
 		t.Errorf("after a withdrawal from the paid packet: got %+v, expected a refusal", reply)
 	}
 }
+
+func TestConcurrentRequestsKeepTheReserve(t *testing.T) {
+	t.Parallel()
+	const groupCount = 30
+	n := newTestNetwork(t)
+	n.cfg.BudgetLimit = new(int64(200))
+	n.importCases(formatCases(slices.Repeat([]int{3}, groupCount)...))
+	site := n.startSite()
+	var replies []<-chan []byte
+	for group := range groupCount {
+		replies = append(replies, n.startRequest(testRequest{profileKey: getGroupKey(group), demand: commonDemand}))
+	}
+	for _, channel := range replies {
+		if reply := n.awaitReply(channel); reply.State != evidence.Included && !reply.IsWithheld() {
+			t.Errorf("got %+v, expected a packet or a bound", reply)
+		}
+	}
+	require.Equal(t, site.getBudget().Spent, 150)
+}
+
+// The total and the earlier packet cost 1 point each, and the blocks 12.
+func TestNeededSectionsArePaidLikeTheTotalOrMarked(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		limit, requesterPercent uint64
+		needed, sent, unpaid    evidence.SectionSet
+	}{
+		{16, 100, evidence.AllSections, evidence.AllSections, 0},
+		{1400, 1, evidence.AllSections, evidence.AllSections, 0},
+		{15, 100, evidence.AllSections, evidence.SectionEarlier, evidence.SectionBlocks},
+		{1300, 1, evidence.AllSections, evidence.SectionEarlier, evidence.SectionBlocks},
+		{2, 100, evidence.SectionEarlier, 0, evidence.SectionEarlier},
+	} {
+		n := newSectionTestNetwork(t)
+		n.cfg.BudgetLimit = new(int64(test.limit))
+		n.importCases(formatSectionCases())
+		n.startSite()
+		n.sendCommand(control.Command{RequesterSharePercent: &test.requesterPercent})
+		demand := withholding.Demand{Sections: test.needed, IsCommon: true}
+		packet := n.awaitReply(n.startRequest(testRequest{profileKey: survivalKey, requester: "clinic/a", demand: demand})).Packet
+		if packet.PatientCount != 26 || packet.GetSections() != test.sent || packet.UnpaidSections != test.unpaid {
+			t.Errorf("%+v: the packet has %d patients, the sections %d and the unpaid ones %d", test, packet.PatientCount, packet.GetSections(), packet.UnpaidSections)
+		}
+	}
+}
+
+func TestOutdatedPacketMarksTheNeededSections(t *testing.T) {
+	t.Parallel()
+	n := newSectionTestNetwork(t)
+	n.importCases(formatSectionCases())
+	site := n.startSite()
+	n.expectPatientCount(survivalKey, 26)
+	n.sendCommand(control.Command{BudgetLimit: new(site.getBudget().Spent)})
+	n.importCases(formatSectionCases("a,LUAD,TP53:R273H", "b,LUAD,TP53:R273H", "c,LUAD,TP53:R273H"))
+	packet := n.awaitReply(n.startRequest(testRequest{profileKey: survivalKey, demand: withholding.Demand{Sections: evidence.SectionEarlier}})).Packet
+	if packet.PatientCount != 26 || packet.UnpaidSections != evidence.SectionEarlier {
+		t.Errorf("got %+v, expected the paid packet of 26 patients with an unpaid earlier section", packet)
+	}
+}

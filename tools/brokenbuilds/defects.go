@@ -122,7 +122,7 @@ var defects = []defect{
 			"if len(samples) > 0 { return Demand{IsCommon: true, Floor: 11, MaxTotalBound: evidence.MaxPatientCount} }\nvar holders histogram\n",
 		}},
 		// The entry keeps only the limit of 5%, which the verifier checks too.
-		bug: []patch{{"internal/method/withholding/review.go", "	if r.isRare() {\n", "if false {\n"}},
+		bug: []patch{{"internal/method/withholding/totals.go", "p.patientCount < RarePatientCount || p.holderCount < min(rareHolderCount, p.siteCount/4)", "false"}},
 	},
 	{
 		name: "forged-packet", test: "TestSitesAttestAnswers", promise: "attested",

@@ -246,7 +246,7 @@ func checkPackets(found violations, answer *answerSummary, packets *packetsSumma
 			found.add("once/sum", "%s: %s has patient_count %d, expected %d", id, therapy.Therapy, therapy.PatientCount, expected)
 		}
 	}
-	heard, unheard, expected := float64(packets.PatientCount), float64(packets.UnheardBound), 1.0
+	heard, unheard, expected := float64(packets.PatientCount-packets.IncompletePatientCount), float64(packets.UnheardBound+packets.IncompletePatientCount), 1.0
 	if unheard > 0 {
 		expected = heard / (heard + unheard)
 	}

@@ -38,6 +38,8 @@ type packetSections struct {
 	Excluded      []int
 	MostlyAltered []int `json:"mostly_altered"`
 	UnsentBound   int   `json:"unsent_bound"`
+	// UnpaidSections needs method version 5.
+	UnpaidSections []string `json:"unpaid_sections"`
 }
 
 // arePossible reports whether some patients can have the counts.

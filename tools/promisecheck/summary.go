@@ -100,21 +100,23 @@ func (a *answerSummary) beginsWithLeadingSet() bool {
 
 // A packetsSummary holds what the checks need of one distinct packets document.
 type packetsSummary struct {
-	QueryID            string
-	Digest             string
-	States             string // stateIncluded for each packet
-	Courses            map[string]int
-	PatientCount       int
-	HeardBound         int
-	UnheardBound       int
-	WithheldBounds     map[int]int // by site index; UnheardBound includes them
-	UnreachedBounds    map[int]int // see listUnreachedBounds; only for the probe profile
-	StaleSites         []int       // indexes of the sites whose packet has an unsent bound
-	SitePatientCounts  []int32     // by site index
-	SiteCountsHashes   []uint32    // hashCounts of each packet, by site index
-	SiteSectionsHashes []uint32    // hashSections of each packet, by site index; nil before method version 4
-	Therapies          []string
-	SchemaError        string
+	QueryID      string
+	Digest       string
+	States       string // stateIncluded for each packet
+	Courses      map[string]int
+	PatientCount int
+	// IncompletePatientCount is the part of PatientCount in packets with an unpaid section.
+	IncompletePatientCount int
+	HeardBound             int
+	UnheardBound           int
+	WithheldBounds         map[int]int // by site index; UnheardBound includes them
+	UnreachedBounds        map[int]int // see listUnreachedBounds; only for the probe profile
+	StaleSites             []int       // indexes of the sites whose packet has an unsent bound
+	SitePatientCounts      []int32     // by site index
+	SiteCountsHashes       []uint32    // hashCounts of each packet, by site index
+	SiteSectionsHashes     []uint32    // hashSections of each packet, by site index; nil before method version 4
+	Therapies              []string
+	SchemaError            string
 }
 
 type stateBuilder struct {
@@ -248,6 +250,9 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		}
 		summary.PatientCount += packet.PatientCount
 		summary.UnheardBound += packet.UnsentBound
+		if len(packet.UnpaidSections) > 0 {
+			summary.IncompletePatientCount += packet.PatientCount
+		}
 		for index, therapy := range document.Therapies {
 			summary.Courses[therapy] += packet.Responders[index] + packet.NonResponders[index]
 		}

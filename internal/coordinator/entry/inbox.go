@@ -31,12 +31,14 @@ type inbox struct {
 type siteInbox struct {
 	// replyNumber is 1 more than the index of the site's first reply, or 0.
 	replyNumber int32
-	// firstRequestIndex is 0 until the site is asked again for a withheld packet. Earlier requests then count only with a packet.
+	// firstRequestIndex is 0 until the site is asked again for unpaid evidence. The replies to earlier requests are then ignored.
 	firstRequestIndex int32
 	bound             int32
 	boundKind         wire.ItemKind
 	isReported        bool
-	failure           siteFailure
+	// isReserveOpen is set if the last further request was for a rare profile.
+	isReserveOpen bool
+	failure       siteFailure
 	// reason is the last one that the gather was given for a site without a reply.
 	reason evidence.Reason
 }

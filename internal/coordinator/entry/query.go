@@ -25,7 +25,7 @@ type Query struct {
 	CreatedAt time.Time
 	// MethodVersion is that of answer.Inputs.
 	MethodVersion int
-	// Demand is that of the first requests. It must be zero before method version 4, which cannot record a withheld packet.
+	// Demand is that of the first requests.
 	Demand withholding.Demand
 	// Notify asks the owner to check IsAdmitted or to call Advance. It must not block or call the machine.
 	Notify func()
@@ -42,7 +42,8 @@ type Query struct {
 type scatter struct {
 	id     uint64
 	routes *routes
-	body   []byte
+	// repeatedBody is that of the last further request for unpaid evidence.
+	body, repeatedBody []byte
 	// requests starts with one for each of routes.plans. extraPaths is nil, or lists each site's positions in the later ones.
 	requests   []request
 	extraPaths [][]path
@@ -148,6 +149,9 @@ func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Durat
 		m.Start(q, current, now)
 	}
 	q.confirmed = current
+	if len(q.unconfirmed) > 0 { // A newer evidence version can copy another site.
+		q.gather.DuplicatesBySite = q.routes.roster.AddDuplicates(q.gather.DuplicatesBySite, current)
+	}
 	for _, held := range q.unconfirmed {
 		m.mergeReply(q, held, true)
 	}
@@ -164,7 +168,7 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 		remaining = max(remaining, MinFirstRound)
 	}
 	m.sendGather(sent.plan, &wire.Gather{
-		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.body, Remaining: remaining,
+		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.getBody(sent.plan), Remaining: remaining,
 	}, now)
 }
 

@@ -82,7 +82,7 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 	}
 	decision, closedBy := q.gather.TryClose(now >= deadline)
 	// The replies of a few sites say little about what the query needs, but a second request must leave them the time to reply.
-	if (decision != nil || now >= q.startedAt+(deadline-q.startedAt)/8) && m.reviseWithheld(q, decision, now) {
+	if (decision != nil || now >= q.startedAt+(deadline-q.startedAt)/8) && m.reviseWithheld(q, now) {
 		return Progress{WakeAt: now}
 	}
 	lacksBound := false

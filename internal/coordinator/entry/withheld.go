@@ -17,10 +17,11 @@ import (
 
 // stateDemand returns the Demand of q. It does not use the machine.
 func (e *Entry) stateDemand(q *Query) withholding.Demand {
-	if q.MethodVersion < answer.MethodVersion4 {
-		return withholding.Demand{}
+	demand := e.Catalogs.GetEstimator(e.Mirror.GetRoster()).StateDemand(coverage.NewLookup(q.Profile, q.Definition))
+	if q.MethodVersion >= answer.MethodVersion5 {
+		demand.Sections = withholding.ListNeededSections(q.Profile.Endpoint, q.Definition.Vocabulary.FindPatientBlock(q.Profile))
 	}
-	return e.Catalogs.GetEstimator(e.Mirror.GetRoster()).StateDemand(coverage.NewLookup(q.Profile, q.Definition))
+	return demand
 }
 
 // adjustDemand applies withholding.Demand.AllowForAbsence for the sites that are offline or have no working stream.
@@ -45,38 +46,40 @@ func (s *siteInbox) isSuperseded(requestIndex int) bool {
 	return requestIndex < int(s.firstRequestIndex)
 }
 
-// acceptWithheld returns an error if a site withholds a packet that q demanded. It ensures that no site is asked a third time.
+// acceptWithheld returns an error if a site withholds a packet that q demanded, or states an unpaid section that it did not name. It sets the reply's Retry.
 func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
 	site := &q.sites[siteIndex]
-	isDemanded := !q.Demand.IsCommon || site.firstRequestIndex > 0
-	if reply.IsWithheld() && isDemanded {
+	demand := withholding.Demand{IsCommon: q.Demand.IsCommon && !site.isReserveOpen, IsRepeated: q.Demand.IsRepeated || site.firstRequestIndex > 0}
+	if reply.IsWithheld() && !demand.AllowsWithholding() {
 		return errors.New("the site withheld a packet that the request demanded")
 	}
-	if bound := reply.GetUnsentBound(); bound > 0 {
-		site.bound, site.boundKind = reply.Packet.PatientCount+bound, wire.ItemBound
+	if reply.Packet.UnpaidSections&^q.Demand.Sections != 0 {
+		return errors.New("the site stated an unpaid section that the request did not name")
 	}
-	withholding.Demand{IsCommon: q.Demand.IsCommon, IsRepeated: site.firstRequestIndex > 0}.SetRetry(reply)
+	if reply.IsWithheld() {
+		site.bound, site.boundKind = reply.WithheldBound, wire.ItemBound
+	}
+	demand.SetRetry(reply)
 	return nil
 }
 
-// reviseWithheld asks again for the withheld packets that q needs after decision, and reports whether it changed the state of a site.
-// Such a site has not replied any more, so the closing rule awaits, reroutes and reports it like any other.
-func (m *Machine) reviseWithheld(q *Query, decision *answer.Decision, now time.Duration) (isChanged bool) {
-	if !q.Demand.IsCommon {
+// reviseWithheld asks again for the unpaid evidence that q needs after its last TryClose, and reports whether there is any.
+// Such a site has not answered its last request, so the closing rule awaits, reroutes and reports it like any other.
+func (m *Machine) reviseWithheld(q *Query, now time.Duration) (isChanged bool) {
+	requestIndexes, demand := q.gather.ReviseWithheld()
+	if len(requestIndexes) == 0 {
 		return false
-	}
-	revision := q.gather.ReviseWithheld(decision)
-	if len(revision.RequestIndexes) == 0 {
-		return !revision.IsEmpty()
 	}
 	if !q.hasSecondRequests {
 		m.SecondRequestQueryCount++
 	}
-	q.hasSecondRequests, q.body = true, q.encodeBody(revision.Demand)
+	demand.Sections = q.Demand.Sections
+	q.hasSecondRequests, q.repeatedBody = true, q.encodeBody(demand)
 	var plans []*plan
-	for _, index := range slices.Sorted(slices.Values(revision.RequestIndexes)) {
+	for _, index := range slices.Sorted(slices.Values(requestIndexes)) {
 		received, site := &q.sites[index], q.routes.roster.Sites[index]
 		received.replyNumber, received.firstRequestIndex, received.reason = 0, int32(len(q.requests)), evidence.ReasonLate
+		received.isReserveOpen = !demand.IsCommon
 		q.repliedCount--
 		if relays := sortRelays(slices.Clone(q.routes.streams[index].relays), site, now); len(relays) > 0 {
 			plans, _ = addToPlans(plans, relays[0], wire.SlotSingleUse, index, site)
@@ -86,6 +89,14 @@ func (m *Machine) reviseWithheld(q *Query, decision *answer.Decision, now time.D
 		m.sendExtraRequest(q, plan, now)
 	}
 	return true
+}
+
+// getBody returns the body of a request to the sites of sent. It has the higher demand only if one of them has been asked again.
+func (q *Query) getBody(sent *plan) []byte {
+	if q.hasSecondRequests && slices.ContainsFunc(sent.siteIndexes, func(index int) bool { return q.sites[index].firstRequestIndex > 0 }) {
+		return q.repeatedBody
+	}
+	return q.body
 }
 
 func (e *Entry) registerWithheldMetric() {

@@ -193,7 +193,7 @@ func TestFollowUpWaitsForEverySiteThatCouldChangeTheResult(t *testing.T) {
 					n.runLocked(func() { n.sites[index].patientCount = patientCount })
 				}
 				n.setAbsence(evidence.ReasonOffline, 1)
-				if first := decodeBody[client.Answer](t, n.submitQuery("q", true)); first.Reasons[0] != "too_few_sites" {
+				if first := decodeBody[client.Answer](t, n.submitQuery("q", true)); first.Reasons[0] != "decisive_site_missing" || first.Reasons[1] != "too_few_sites" {
 					t.Fatalf("the reasons of the first answer are %q", first.Reasons)
 				}
 				n.setAbsence(evidence.ReasonNone, 0)

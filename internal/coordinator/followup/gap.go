@@ -40,6 +40,14 @@ func canReturn(site *evidence.SiteResult) bool {
 	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused
 }
 
+// mayPay reports whether a further request may bring the unpaid evidence of site. A record of method version 4 does not say, and a heard site often would.
+func mayPay(site *evidence.SiteResult, methodVersion int) bool {
+	if methodVersion < answer.MethodVersion5 {
+		return site.IsUnpaid() && site.IsHeard()
+	}
+	return site.IsUnpaid() && site.GetAccount().Recovery != evidence.RecoveryNone
+}
+
 func findFailures(sites []evidence.SiteResult) document.Failures {
 	sums := tally.New(minMethodVersion, sites, 0)
 	return sums.FindFailures()
@@ -59,20 +67,28 @@ func listAbsentSites(sites []evidence.SiteResult, failures document.Failures) (n
 	return names
 }
 
-// projectSites returns the best case of asking again: each available site that was absent sends its whole bound.
-func projectSites(sites []evidence.SiteResult, isAvailable func(siteName string) bool) []evidence.SiteResult {
-	projected := slices.Clone(sites)
+// projectSites returns the best case of asking again: each available site that was absent, or may pay, sends its whole bound.
+func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool) []evidence.SiteResult {
+	projected := slices.Clone(inputs.Sites)
 	for index := range projected {
 		switch site := &projected[index]; {
 		case canReturn(site) && isAvailable(site.Name) && site.Bound == 0:
 			site.Reply = evidence.Reply{State: evidence.Abstained}
-		case canReturn(site) && isAvailable(site.Name):
-			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.Bound}}
+		case (canReturn(site) || mayPay(site, inputs.MethodVersion)) && isAvailable(site.Name):
+			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.GetMaxPatientCount()}}
 		case site.IsHeard() && !isAvailable(site.Name):
-			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.Packet.PatientCount+site.GetUnsentBound()
+			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.GetMaxPatientCount()
 		}
 	}
 	return projected
+}
+
+// findBlockingSites reports whether the available sites cannot meet the coverage that first needs, and then returns the others.
+// Below the site coverage an entry does not tighten the bounds, so those of such an answer block nothing.
+func findBlockingSites(first *answer.Record, isAvailable func(siteName string) bool) (names []string, isBlocked bool) {
+	bestCase := projectSites(first.Inputs, isAvailable)
+	failures, areBoundsTight := findFailures(bestCase), first.Decision.SiteCoverage >= document.RequiredSiteCoverage
+	return listAbsentSites(bestCase, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
 }
 
 // findGap reads only what a stored record holds.
@@ -89,16 +105,22 @@ func findGap(record *answer.Record) gap {
 	if decision.HasFigures() {
 		return gap{severityUncertain, siteNames}
 	}
-	bestCase := findFailures(projectSites(sites, func(string) bool { return true }))
+	bestCase := findFailures(projectSites(record.Inputs, func(string) bool { return true }))
 	switch {
 	case isCoverageLow(bestCase):
 		return gap{}
-	case isCoverageLow(failures) || slices.Contains(decision.Reasons, document.ReasonDecisiveSiteMissing):
+	case isCoverageLow(failures) || isSuggestionSuppressed(decision.Reasons):
 		return gap{severityEscalated, siteNames}
 	case bestCase.HasTooFewSites:
 		return gap{}
 	}
 	return gap{severityUncertain, siteNames}
+}
+
+// isSuggestionSuppressed reports whether the heard evidence gave a suggestion, which the answer lacks because other evidence could change it.
+func isSuggestionSuppressed(reasons []string) bool {
+	isTooSparse := slices.Contains(reasons, document.ReasonTooFewSites) || slices.Contains(reasons, document.ReasonTooFewPatients)
+	return slices.Contains(reasons, document.ReasonDecisiveSiteMissing) && !isTooSparse
 }
 
 // IsNeeded reports whether sites that can return caused the escalation of record, or could change its result.

@@ -137,9 +137,8 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 	if err != nil {
 		return nil, err
 	}
-	bestCase := projectSites(first.Inputs.Sites, view.isAvailable)
-	if failures := findFailures(bestCase); isCoverageLow(failures) {
-		t.awaitedSites = listAbsentSites(bestCase, failures)
+	if blockingSites, isBlocked := findBlockingSites(first, view.isAvailable); isBlocked {
+		t.awaitedSites = blockingSites
 		return nil, nil
 	}
 	requested, err := w.readRequest(ctx, first)

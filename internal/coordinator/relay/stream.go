@@ -7,14 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// maxReplyBytes is above the size of a packet with the most therapies. A longer reply
-// is truncated, so that it fails validation at the entry without being relayed whole.
-const maxReplyBytes = 4096
+// maxReplyBytes is above the size of a packet with the most therapies, blocks and partners, and the largest counts.
+// A longer reply is truncated, so that it fails validation at the entry without being relayed whole.
+const maxReplyBytes = evidence.MaxReplyBytes
 
 // site outlives its streams, so that plans can refer to it.
 type site struct {

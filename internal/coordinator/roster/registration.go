@@ -94,7 +94,7 @@ func canReplace(current *wire.Registration, request *wire.RegisterRequest) bool 
 func validateCatalog(catalog *wire.CatalogDescription) error {
 	if catalog.CatalogSlot >= wire.CatalogSlotCount || catalog.CatalogPartCount > wire.MaxCatalogPartCount ||
 		catalog.PatientBound < 0 || catalog.PatientBound > evidence.MaxPatientCount || len(catalog.CatalogDigest) > 64 ||
-		len(catalog.SketchExtension) > duplicates.ExtensionSize+duplicates.DigestSize {
+		len(catalog.SketchExtension) > duplicates.ExtensionSize+duplicates.DigestSize || len(catalog.StableSketch) > duplicates.SketchSize+duplicates.ExtensionSize {
 		return fmt.Errorf("a catalog has one of %d slots, at most %d parts, a bound of at most %d and a sketch extension of at most %d bytes",
 			wire.CatalogSlotCount, wire.MaxCatalogPartCount, evidence.MaxPatientCount, duplicates.ExtensionSize+duplicates.DigestSize)
 	}

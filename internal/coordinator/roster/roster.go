@@ -11,7 +11,6 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -142,7 +141,7 @@ func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
 		earlier := previous.Sites[index]
 		r.Sites[index] = site
 		hasOtherResults = hasOtherResults || earlier.Region != site.Region || earlier.ImportedAt != site.ImportedAt
-		hasOtherSketches = hasOtherSketches || !slices.Equal(earlier.getSketch(), site.getSketch())
+		hasOtherSketches = hasOtherSketches || !earlier.GetSketch().Equal(site.GetSketch())
 	}
 	r.Sites = slices.DeleteFunc(r.Sites, func(site *Site) bool { return site.HasLeft })
 	if hasOtherMembers {
@@ -190,32 +189,6 @@ func (r *Roster) IsRestartOf(previous *Roster, mayRestart func(siteIndex int) bo
 		}
 	}
 	return true
-}
-
-// listDuplicates returns the DuplicatesBySite of sites, without comparing again those that have no duplicate in r.
-func (r *Roster) listDuplicates(sites []*Site) [][]int {
-	sketches, isSettled := make([]duplicates.Sketch, len(sites)), make([]bool, len(sites))
-	for index, site := range sites {
-		previousIndex, wasEnrolled := r.FindIndex(site.Name)
-		sketches[index] = site.getSketch()
-		isSettled[index] = wasEnrolled && (r.DuplicatesBySite == nil || r.DuplicatesBySite[previousIndex] == nil) &&
-			slices.Equal(r.Sites[previousIndex].getSketch(), sketches[index])
-	}
-	return duplicates.ListDuplicates(sketches, isSettled)
-}
-
-// AreExactCopies reports whether the newest evidence of the sites at two indexes has the same records.
-func (r *Roster) AreExactCopies(firstIndex, secondIndex int) bool {
-	first, second := r.Sites[firstIndex], r.Sites[secondIndex]
-	return first.BoundExcess == 0 && second.BoundExcess == 0 && duplicates.AreExactCopies(first.getSketch(), second.getSketch())
-}
-
-// getSketch returns nil for a site that always counts.
-func (s *Site) getSketch() duplicates.Sketch {
-	if !s.IsCatalogCurrent {
-		return nil
-	}
-	return s.GetSketch()
 }
 
 func (r *Roster) isCurrent(directory *kv.Directory) bool {

@@ -24,9 +24,9 @@ const signaturePrefix = "oncopool attestation 1\n"
 // Digest identifies a packet. The packet's release id is unguessable, so it reveals no count.
 type Digest [sha256.Size]byte
 
-// ComputeDigest returns the digest of packet with its sections.
+// ComputeDigest returns the digest of packet with its sections. It omits UnpaidSections, which depends on a request that no log holds.
 func ComputeDigest(packet *evidence.Packet) Digest {
-	return sha256.Sum256(evidence.AppendPacketWithSections(nil, packet))
+	return sha256.Sum256(evidence.AppendPacketWithSections(nil, packet.WithUnpaidSections(0)))
 }
 
 // ComputeTotalsDigest returns the digest of packet as method version 3 records it.

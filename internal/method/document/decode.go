@@ -105,6 +105,10 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 		}
 		return site
 	})
+	var unpayableIndexes []uint64
+	if q.hasUnsentAccount() {
+		unpayableIndexes = ReadList(reader, (*varint.Reader).ReadUint)
+	}
 	sitesPerSegment := reader.ReadUint()
 	if sitesPerSegment == 0 {
 		return errors.New("segment site count is 0")
@@ -143,6 +147,9 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 		} else {
 			result.Bound = max(result.Bound, int32(site.bound))
 		}
+	}
+	if q.hasUnsentAccount() {
+		q.setRetries(unpayableIndexes)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 //	body     format, method version, query id, hospital, closed_by, creation time, profile, requester,
 //	         from format 2 on the request digest, in format 3 after, ecog and therapy_level; the method's decision;
 //	         per site with a reason: index, state, reason, bound;
+//	         from method version 5 on, the indexes of the sites with unpaid evidence for which no further request would make them pay;
 //	         sites per segment; per segment: 0 for the next chunk, 1 and the segment without its family, or 2 and a patch of the next chunk;
 //	         xxHash of the answer document, which contains the digest of the packets document
 //
@@ -66,6 +67,10 @@ func (q *Query) Encode(decision, answerJSON []byte, family uint64, getBase func(
 		site := &q.Sites[index]
 		return varint.AppendCount(append(varint.AppendCount(buffer, index), byte(site.State), byte(site.Reason)), int(getStoredBound(site)))
 	})
+
+	if q.hasUnsentAccount() {
+		body = q.appendUnpayableSites(body)
+	}
 
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)

@@ -65,7 +65,7 @@ type Advice struct {
 	ShouldWait bool
 	// ShedCouldChangeResult reports that the sites with evidence.ReasonShed could give the answer figures or change its result.
 	ShedCouldChangeResult bool
-	// NeedsWithheld reports that the withheld packets are likely enough to change the result.
+	// NeedsWithheld reports that the evidence for which sites would pay could give figures to an answer that has none, or is likely enough to change its result.
 	NeedsWithheld bool
 }
 

@@ -1,6 +1,10 @@
 package document
 
-import "tolvera.example/oncopool/internal/method/evidence"
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
 
 // appendSections appends a member for each section that packet has.
 func appendSections(buffer []byte, packet *evidence.Packet) []byte {
@@ -29,6 +33,9 @@ func appendSections(buffer []byte, packet *evidence.Packet) []byte {
 	if packet.UnsentBound != 0 {
 		buffer = AppendInt(AppendKey(buffer, "unsent_bound"), packet.UnsentBound)
 	}
+	if packet.UnpaidSections != 0 {
+		buffer = AppendStringsMember(buffer, "unpaid_sections", TherapySet(packet.UnpaidSections).ListNames(evidence.SectionNames[:]))
+	}
 	return buffer
 }
 
@@ -49,11 +56,12 @@ type sectionsEntry struct {
 		CancerType string `json:"cancer_type"`
 		countsEntry
 	} `json:"blocks"`
-	Earlier       *releaseEntry `json:"earlier"`
-	Partners      [][3]int32    `json:"partners"`
-	Excluded      []uint        `json:"excluded"`
-	MostlyAltered []uint        `json:"mostly_altered"`
-	UnsentBound   int32         `json:"unsent_bound"`
+	Earlier        *releaseEntry `json:"earlier"`
+	Partners       [][3]int32    `json:"partners"`
+	Excluded       []uint        `json:"excluded"`
+	MostlyAltered  []uint        `json:"mostly_altered"`
+	UnsentBound    int32         `json:"unsent_bound"`
+	UnpaidSections []string      `json:"unpaid_sections"`
 }
 
 func (e *sectionsEntry) parseInto(packet *evidence.Packet) error {
@@ -64,6 +72,11 @@ func (e *sectionsEntry) parseInto(packet *evidence.Packet) error {
 		packet.Partners = append(packet.Partners, evidence.Partner{Therapy: uint8(triple[0]), Partner: uint8(triple[1]), CourseCount: triple[2]})
 	}
 	packet.Excluded, packet.MostlyAltered, packet.UnsentBound = newMask(e.Excluded), newMask(e.MostlyAltered), e.UnsentBound
+	for index, name := range evidence.SectionNames {
+		if slices.Contains(e.UnpaidSections, name) {
+			packet.UnpaidSections |= 1 << index
+		}
+	}
 	if e.Earlier == nil {
 		return nil
 	}

@@ -84,6 +84,9 @@ func ParsePackets(packetsJSON []byte) (*Query, error) {
 			}
 			site.Packet, err = packets[0].parse(len(d.Therapies))
 			packets = packets[1:]
+			if site.Packet.UnpaidSections != 0 && !d.hasUnsentAccount() {
+				err = fmt.Errorf("method version %d has no unpaid_sections", d.MethodVersion)
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("site %q: %w", entry.Site, err)

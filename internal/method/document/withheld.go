@@ -1,7 +1,9 @@
 package document
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 )
@@ -23,6 +25,29 @@ func (q *Query) appendWithheld(buffer []byte) []byte {
 		}
 	}
 	return buffer
+}
+
+// hasUnsentAccount reports whether q records the unpaid sections of its packets, and which sites would pay.
+func (q *Query) hasUnsentAccount() bool { return q.MethodVersion >= 5 }
+
+// appendUnpayableSites stores what a follow-up needs of evidence.Reply.Retry. It lists the rarer case.
+func (q *Query) appendUnpayableSites(buffer []byte) []byte {
+	var indexes []uint64
+	for index := range q.Sites {
+		if site := &q.Sites[index]; site.IsUnpaid() && site.GetAccount().Recovery == evidence.RecoveryNone {
+			indexes = append(indexes, uint64(index))
+		}
+	}
+	return AppendList(buffer, indexes, binary.AppendUvarint)
+}
+
+// setRetries gives evidence.RetryIfDecisive to each site with unpaid evidence that appendUnpayableSites did not list.
+func (q *Query) setRetries(unpayableIndexes []uint64) {
+	for index := range q.Sites {
+		if site := &q.Sites[index]; site.IsUnpaid() && !slices.Contains(unpayableIndexes, uint64(index)) {
+			site.Retry = evidence.RetryIfDecisive
+		}
+	}
 }
 
 func (q *Query) countWithheld() (siteCount int) {

@@ -37,6 +37,30 @@ const (
 // It has a plain part of SketchSize bytes, then an extension if the site's records repeat, and then a digest.
 type Sketch []byte
 
+// Sketches holds the sketches of one site. Two sites are duplicates if either kind shows it.
+type Sketches struct {
+	// Full covers the records as the import stored them.
+	Full Sketch
+	// Stable omits what another release or vocabulary derives differently from the same export, and has no digest. It is nil if it equals Full.
+	Stable Sketch
+}
+
+// Equal reports whether both kinds are equal.
+func (s Sketches) Equal(other Sketches) bool {
+	return slices.Equal(s.Full, other.Full) && slices.Equal(s.Stable, other.Stable)
+}
+
+func (s Sketches) getStable() Sketch {
+	if len(s.Stable) == 0 {
+		return s.Full
+	}
+	return s.Stable
+}
+
+func (s Sketches) isDuplicateOf(other Sketches) bool {
+	return areDuplicates(s.Full, other.Full) || len(s.Stable)+len(other.Stable) > 0 && areDuplicates(s.getStable(), other.getStable())
+}
+
 // Record identifies the record of one patient. Its hashes must not depend on patient ids or on the site.
 type Record struct {
 	Hash uint64
@@ -111,6 +135,9 @@ func countDifferentBits(first, second []byte) (count int) {
 
 // areDuplicates compares the extensions if both sketches have one, because the plain sketch fails for common records.
 func areDuplicates(first, second Sketch) bool {
+	if min(len(first), len(second)) < SketchSize {
+		return false
+	}
 	if len(first) >= extendedSketchSize && len(second) >= extendedSketchSize {
 		return haveSimilarExtensions(first[:extendedSketchSize], second[:extendedSketchSize])
 	}
@@ -121,13 +148,13 @@ func areDuplicates(first, second Sketch) bool {
 // The relation is not transitive. A sketch below SketchSize has no duplicate.
 //
 // isSettled is nil, or marks sites of which no two are duplicates. With few other sites the time is linear, and else quadratic.
-func ListDuplicates(sketches []Sketch, isSettled []bool) (duplicatesBySite [][]int) {
+func ListDuplicates(sketches []Sketches, isSettled []bool) (duplicatesBySite [][]int) {
 	for first, sketch := range sketches {
-		if len(sketch) < SketchSize || isSettled != nil && isSettled[first] {
+		if len(sketch.Full) < SketchSize || isSettled != nil && isSettled[first] {
 			continue
 		}
 		for second, other := range sketches {
-			if (second < first || isSettled != nil && isSettled[second]) && len(other) >= SketchSize && areDuplicates(sketch, other) {
+			if (second < first || isSettled != nil && isSettled[second]) && sketch.isDuplicateOf(other) {
 				if duplicatesBySite == nil {
 					duplicatesBySite = make([][]int, len(sketches))
 				}

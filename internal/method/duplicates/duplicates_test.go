@@ -40,7 +40,7 @@ func TestCopiesAreGroupedAndSamplesOfOnePopulationAreNot(t *testing.T) {
 		for range 40 {
 			sketches = append(sketches, ComputeSketch(testKey, drawRecords(random, 2400, test.distinctCount)))
 		}
-		if actual := ListDuplicates(sketches, nil); !reflect.DeepEqual(actual, append([][]int{{1, 2}, {0, 2}, {0, 1}}, make([][]int, 40)...)) {
+		if actual := listDuplicates(sketches); !reflect.DeepEqual(actual, append([][]int{{1, 2}, {0, 2}, {0, 1}}, make([][]int, 40)...)) {
 			t.Errorf("%+v: duplicates = %v; expected only the three copies", test, actual)
 		}
 	}
@@ -50,7 +50,7 @@ func TestSitesWithoutAComparableSketchJoinNoGroup(t *testing.T) {
 	records := drawRecords(rand.New(rand.NewPCG(1, 1)), MinPatientCount, 1<<40)
 	sketch, small := ComputeSketch(testKey, records), ComputeSketch(testKey, records[1:])
 	sketches := []Sketch{small, sketch, small, ComputeSketch(nil, records), ComputeSketch([]byte("another key"), records), sketch[1:], sketch}
-	if actual := ListDuplicates(sketches, nil); !reflect.DeepEqual(actual, [][]int{1: {6}, 6: {1}}) {
+	if actual := listDuplicates(sketches); !reflect.DeepEqual(actual, [][]int{1: {6}, 6: {1}}) {
 		t.Errorf("duplicates = %v; expected only sites 1 and 6", actual)
 	}
 }
@@ -88,7 +88,7 @@ func TestIndependentSitesWithFewDistinctRecordsAreNoDuplicates(t *testing.T) {
 		for range 80 {
 			sketches = append(sketches, ComputeSketch(testKey, drawRecords(random, MinPatientCount+random.IntN(80), distinctCount)))
 		}
-		if actual := ListDuplicates(sketches, nil); actual != nil {
+		if actual := listDuplicates(sketches); actual != nil {
 			t.Errorf("%d distinct records: duplicates = %v; expected none", distinctCount, actual)
 		}
 	}
@@ -100,7 +100,7 @@ func TestChainOfOverlappingSitesHasOnlyDirectDuplicates(t *testing.T) {
 	for index := range 4 {
 		sketches = append(sketches, ComputeSketch(testKey, warehouse[400*index:][:2000]))
 	}
-	if actual, expected := ListDuplicates(sketches, nil), [][]int{{1}, {0, 2}, {1, 3}, {2}}; !reflect.DeepEqual(actual, expected) {
+	if actual, expected := listDuplicates(sketches), [][]int{{1}, {0, 2}, {1, 3}, {2}}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("duplicates = %v; expected %v", actual, expected)
 	}
 }
@@ -119,4 +119,12 @@ func TestFaultModelNearCopyWithFewDistinctRecords(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 5))
 	records := drawRecords(random, 3000, 8)
 	require.Equal(t, areDuplicates(ComputeSketch(testKey, records), ComputeSketch(testKey, omitShare(random, records, 0.1))), false)
+}
+
+func listDuplicates(fullSketches []Sketch) [][]int {
+	sketches := make([]Sketches, len(fullSketches))
+	for index, sketch := range fullSketches {
+		sketches[index].Full = sketch
+	}
+	return ListDuplicates(sketches, nil)
 }

@@ -92,6 +92,9 @@ func NewCatalogProbe(p profile.Profile) CatalogProbe {
 	return probe
 }
 
+// NewProbe returns the probe that has only k.
+func (k CatalogKey) NewProbe() CatalogProbe { return CatalogProbe{hashCatalogKey(k)} }
+
 // Bound returns at most how many patients match p, or 0 if fewer than MinPatientCount do.
 func (c Catalog) Bound(p profile.Profile) int32 { return c.LookUp(NewCatalogProbe(p)) }
 

@@ -57,8 +57,10 @@ type Packet struct {
 	// MostlyAltered has the bits of Excluded whose target the profile does not name, and over half of the matching patients have altered.
 	MostlyAltered uint64
 	// UnsentBound is 0 unless the packet is outdated: the site replays it because it has not paid for its current one.
-	// That one has at most PatientCount + UnsentBound patients.
+	// At most that many patients have a course in the current one that this one lacks.
 	UnsentBound int32
+	// UnpaidSections holds the sections that the request named and the current packet has, but that the site has not paid for. It needs network version 5.
+	UnpaidSections SectionSet
 
 	// Rendered is nil, or what document.PrerenderPacket has derived from the other fields.
 	Rendered []byte
@@ -128,7 +130,7 @@ type Reply struct {
 	State State
 	// Reason is set for Refused and Missing. For Abstained it is ReasonNone, or IsAbstentionReason holds.
 	Reason Reason
-	// Retry is set for ReasonWithheld and ReasonBudgetExhausted, and by the entry for an outdated packet. No answer records it.
+	// Retry is set for ReasonWithheld and ReasonBudgetExhausted, and by the entry for a partial packet. No document has it.
 	Retry Retry
 	// WithheldBound is set for ReasonWithheld, to the result of RoundUpWithheld.
 	WithheldBound int32
@@ -176,8 +178,10 @@ type SiteResult struct {
 	// Bound is at least the PatientCount of the packet that a Missing or Refused site would send: 0 to
 	// MaxPatientCount, or UnknownBound. The current method ignores it for every other site.
 	Bound int32
-	// CanReply is set for a Missing or duplicate site that may still reply before the deadline.
+	// CanReply is set for a site that may still reply before the deadline: a Missing or duplicate one, or one that is asked again after a partial packet.
 	CanReply bool
+	// IsRequestShed is set if that further request was shed.
+	IsRequestShed bool
 }
 
 // IsHeard reports whether the site sent a packet or abstained.
@@ -187,7 +191,7 @@ func (s *SiteResult) IsHeard() bool { return s.State == Included || s.State == A
 func (s *SiteResult) GetUnheardBound(methodVersion int) int32 {
 	switch {
 	case s.IsHeard():
-		return s.GetUnsentBound()
+		return s.countHeardPatients().UnsentBound
 	case s.Reason == ReasonDuplicate && methodVersion < 3:
 		return 0
 	}

@@ -6,6 +6,9 @@ import (
 	"tolvera.example/oncopool/internal/platform/varint"
 )
 
+// MaxReplyBytes exceeds the length of every valid reply, with its token.
+const MaxReplyBytes = 64 << 10
+
 // AppendReply appends the encoding of reply. Equal replies have equal encodings.
 //
 //	state

@@ -72,7 +72,7 @@ func (p *Packet) ComputeRemainder() Packet {
 
 // HasSections reports whether the packet has a field that AppendPacket does not encode.
 func (p *Packet) HasSections() bool {
-	return len(p.Blocks)+len(p.Partners) > 0 || p.Earlier != nil || p.Excluded|p.MostlyAltered != 0 || p.UnsentBound != 0
+	return len(p.Blocks)+len(p.Partners) > 0 || p.Earlier != nil || p.Excluded|p.MostlyAltered != 0 || p.UnsentBound != 0 || p.UnpaidSections != 0
 }
 
 // validateSections requires that validateCounts has passed.
@@ -88,6 +88,9 @@ func (p *Packet) validateSections() error {
 	}
 	if p.UnsentBound < 0 || p.UnsentBound > MaxPatientCount-p.PatientCount {
 		return fmt.Errorf("unsent_bound %d is outside 0 to %d", p.UnsentBound, MaxPatientCount-p.PatientCount)
+	}
+	if p.UnpaidSections&^AllSections != 0 || p.UnpaidSections&p.GetSections() != 0 {
+		return fmt.Errorf("unpaid_sections %#x has an unknown section, or one that the packet has", p.UnpaidSections)
 	}
 	return errors.Join(p.validateBlocks(), p.validateEarlier(), p.validatePartners())
 }

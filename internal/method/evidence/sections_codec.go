@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -22,6 +23,8 @@ const (
 	tagExclusions
 	// UnsentBound.
 	tagUnsentBound
+	// UnpaidSections.
+	tagUnpaidSections
 )
 
 // AppendPacketWithSections appends AppendPacket, the total length of the sections, and the sections.
@@ -64,6 +67,9 @@ func appendSections(buffer []byte, packet *Packet) []byte {
 	}
 	if packet.UnsentBound != 0 {
 		buffer = insertLength(varint.AppendCount(append(buffer, tagUnsentBound), int(packet.UnsentBound)), len(buffer)+1)
+	}
+	if packet.UnpaidSections != 0 {
+		buffer = append(buffer, tagUnpaidSections, 1, byte(packet.UnpaidSections))
 	}
 	return buffer
 }
@@ -130,8 +136,10 @@ func (p *ReplyParser) parseSection(tag uint64, content []byte, packet *Packet) (
 		packet.Excluded, packet.MostlyAltered = reader.ReadUint(), reader.ReadUint()
 	case tagUnsentBound:
 		packet.UnsentBound = int32(min(reader.ReadUint(), UnknownBound)) // It saturates, so that an oversized one fails validation.
+	case tagUnpaidSections:
+		packet.UnpaidSections = SectionSet(min(reader.ReadUint(), math.MaxUint8))
 	default:
-		err = fmt.Errorf("expected a tag up to %d", tagUnsentBound)
+		err = fmt.Errorf("expected a tag up to %d", tagUnpaidSections)
 	}
 	if err != nil {
 		return err

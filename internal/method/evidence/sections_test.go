@@ -150,7 +150,10 @@ func TestParseReplyRejectsImpossibleSections(t *testing.T) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}
 	}
-	for expected, section := range map[string][]byte{"tag 4 does not exceed 4": {tagExclusions, 2, 0, 0}, "expected a tag up to 5": {tagUnsentBound + 1, 0}} {
+	for expected, section := range map[string][]byte{
+		"tag 4 does not exceed 4": {tagExclusions, 2, 0, 0}, "expected a tag up to": {127, 0},
+		"unpaid_sections 0x1": {tagUnpaidSections, 1, 1}, "unpaid_sections 0x40": {tagUnpaidSections, 1, 64},
+	} {
 		if _, err := ParseReply(append(AppendReply(nil, new(newReplyWithSections())), section...), 3); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}

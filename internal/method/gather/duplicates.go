@@ -23,10 +23,7 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 			order = append(order, index)
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int {
-		first, second := &inputs.Sites[a], &inputs.Sites[b]
-		return cmp.Or(cmp.Compare(rankMember(first), rankMember(second)), cmp.Compare(getMaxPatientCount(second), getMaxPatientCount(first)))
-	})
+	slices.SortStableFunc(order, func(a, b int) int { return compareMembers(&inputs.Sites[a], &inputs.Sites[b]) })
 	resolved := *inputs
 	resolved.Sites = slices.Clone(inputs.Sites)
 	isVisited := make([]bool, len(inputs.Sites))
@@ -43,7 +40,7 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 			uncoveredCount, canStandFor := countUncoveredPatients(original, &inputs.Sites[index], g.AreExactCopies != nil && g.AreExactCopies(index, other))
 			if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
 				site.Reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}
-				site.Bound, site.CanReply = uncoveredCount, original.CanReply && uncoveredCount > 0
+				site.Bound, site.CanReply, site.IsRequestShed = uncoveredCount, original.CanReply && uncoveredCount > 0, original.IsRequestShed && uncoveredCount > 0
 			}
 		}
 	}
@@ -51,30 +48,36 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 }
 
 // rankMember is lowest for the site that gives the answer most: a packet, a withheld one, possible patients, an abstention.
-// Among the unheard sites a possible reply comes first, and then a retry.
+// Among the unheard sites a payment comes first. A shed site precedes a late one, which would otherwise hide that a retry can hear it.
 func rankMember(site *evidence.SiteResult) int {
-	mayHoldCases, isShed := getMaxPatientCount(site) > 0, site.Reason == evidence.ReasonShed
+	mayHoldCases, isShed := site.GetMaxPatientCount() > 0, site.Reason == evidence.ReasonShed
 	return slices.Index([]bool{
-		site.State == evidence.Included, site.IsWithheld(), mayHoldCases && site.CanReply, mayHoldCases && isShed, mayHoldCases,
-		site.State == evidence.Abstained, site.CanReply, isShed, true,
+		site.State == evidence.Included, site.IsWithheld(), site.Retry != evidence.RetryNever, mayHoldCases && isShed, mayHoldCases && site.CanReply, mayHoldCases,
+		site.State == evidence.Abstained, isShed, site.CanReply, true,
 	}, true)
 }
 
-// getMaxPatientCount returns the patient count of the site's packet, or its bound.
-func getMaxPatientCount(site *evidence.SiteResult) int32 {
-	if site.IsHeard() {
-		return site.Packet.PatientCount + site.GetUnsentBound()
+// compareMembers puts the site that counts first. Of two packets that is the one with more patients, and then with less unsent evidence.
+func compareMembers(first, second *evidence.SiteResult) int {
+	byRank, byPatients := cmp.Compare(rankMember(first), rankMember(second)), cmp.Compare(second.Packet.PatientCount, first.Packet.PatientCount)
+	byUnsent := cmp.Compare(second.GetAccount().UnsentBound, first.GetAccount().UnsentBound)
+	if first.State == evidence.Included {
+		byUnsent = -byUnsent
 	}
-	return site.Bound
+	return cmp.Or(byRank, byPatients, byUnsent)
 }
 
 // countUncoveredPatients returns the patients of site that its duplicate counted, which ranks before it, does not have.
 // An unheard site keeps its own state and reason if that is most of its bound, or if a retry could hear it.
 func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool) (uncoveredCount int32, canStandFor bool) {
-	bound := getMaxPatientCount(site)
+	bound := site.GetMaxPatientCount()
 	switch {
 	case site.State == evidence.Included:
-		return countSurplusCourses(&site.Packet, &counted.Packet), true
+		uncoveredCount = countSurplusCourses(&site.Packet, &counted.Packet)
+		if !isExactCopy { // The courses that an outdated packet lacks need not be at the other site.
+			uncoveredCount = max(uncoveredCount, bound-counted.GetMaxPatientCount())
+		}
+		return uncoveredCount, true
 	case site.IsHeard() && !site.IsWithheld():
 		return 0, counted.IsHeard()
 	}
@@ -82,7 +85,7 @@ func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool
 	if isExactCopy && counted.State == evidence.Included && bound <= evidence.RoundUpToStep(int(counted.Packet.PatientCount)) {
 		return 0, true
 	}
-	uncoveredCount = max(bound-getMaxPatientCount(counted), 0)
+	uncoveredCount = max(bound-counted.GetMaxPatientCount(), 0)
 	return uncoveredCount, uncoveredCount == 0 || 2*uncoveredCount <= bound && site.Reason != evidence.ReasonShed && bound < evidence.UnknownBound
 }
 

@@ -15,7 +15,10 @@ import (
 func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 	inverted := newReply(60)
 	inverted.Packet.Responders, inverted.Packet.NonResponders = []int32{0, 30}, []int32{30, 0}
+	outdated := newReply(20)
+	outdated.Packet.UnsentBound = 8
 	offline, shed := &evidence.Reply{Reason: evidence.ReasonOffline}, &evidence.Reply{Reason: evidence.ReasonShed}
+	// The profile is rare, so an answer lists a site that would not pay for its withheld packet as refusing.
 	withheld := &evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: 4}
 	pair, chain := [][]int{{1}, {0}, nil}, [][]int{{1}, {0, 2}, {1}}
 	for _, test := range []struct {
@@ -36,10 +39,12 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 		{"a packet covers most of a bound", pair, []*evidence.Reply{newReply(60), offline, newReply(0)}, []int32{64, 64, 0}, "[60//0 0/duplicate/4 0//0]", 0.95, false},
 		{"the rest of a late duplicate is awaited", pair, []*evidence.Reply{newReply(40), nil, newReply(0)}, []int32{40, 80, 0}, "[40//0 0/duplicate/40 0//0]", 0.75, true},
 		{"a shed site stays shed", pair, []*evidence.Reply{newReply(40), shed, newReply(0)}, []int32{40, 80, 0}, "[40//0 0/shed/80 0//0]", 0.6, false},
+		{"a late site hides no shed copy", pair, []*evidence.Reply{nil, shed, newReply(0)}, []int32{80, 80, 0}, "[0/duplicate/0 0/shed/80 0//0]", 0.5, false},
+		{"the current packet counts", pair, []*evidence.Reply{outdated, newReply(24), newReply(0)}, []int32{24, 24, 0}, "[0/duplicate/4 24//0 0//0]", 0.95, false},
 		{"packets of other patients", pair, []*evidence.Reply{newReply(60), inverted, newReply(0)}, []int32{64, 64, 0}, "[60//0 0/duplicate/60 0//0]", 0.7, false},
 		{"a packet covers a withheld copy", pair, []*evidence.Reply{withheld, newReply(4), newReply(0)}, []int32{4, 4, 0}, "[0/duplicate/0 4//0 0//0]", 1, false},
-		{"an offline copy hides no withheld packet", pair, []*evidence.Reply{offline, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/duplicate/0 0/withheld/4 0//0]", 0.95, false},
-		{"two withheld copies count once", pair, []*evidence.Reply{withheld, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/withheld/4 0/duplicate/0 0//0]", 0.95, false},
+		{"an offline copy hides no withheld packet", pair, []*evidence.Reply{offline, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/duplicate/0 0/budget_exhausted/4 0//0]", 0.95, false},
+		{"two withheld copies count once", pair, []*evidence.Reply{withheld, withheld, newReply(0)}, []int32{4, 4, 0}, "[0/budget_exhausted/4 0/duplicate/0 0//0]", 0.95, false},
 		{"both ends of a chain count", chain, []*evidence.Reply{newReply(60), newReply(0), newReply(60)}, []int32{64, 0, 64}, "[60//0 0/duplicate/0 60//0]", 1, false},
 	} {
 		const otherSiteCount = 10

@@ -4,10 +4,12 @@ package gather
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 )
 
 // The values of an answer's closed_by.
@@ -45,6 +47,10 @@ type Gather struct {
 	decision *answer.Decision
 	decided  *answer.Inputs
 	fits     answer.FitCache
+	// revision is that of decision.
+	revision withholding.Revision
+	// repeatedIndexes lists the sites that have sent a packet, and have not answered a further request.
+	repeatedIndexes []int
 
 	// memory is nil unless NewGather started the gather.
 	memory *workspace
@@ -72,18 +78,19 @@ func hasReplied(site *evidence.SiteResult) bool {
 	return site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable || site.Reason == evidence.ReasonInvalidReply
 }
 
-// SetMissing sets why a site has not replied: it is late, and so pending, or offline or shed. It has no effect once the site has replied.
+// SetMissing sets why a site has not replied: it is late, and so pending, or offline or shed. It has no effect once the site has answered its last request.
 func (g *Gather) SetMissing(siteIndex int, reason evidence.Reason) {
-	if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) && site.Reason != reason {
+	site := &g.inputs.Sites[siteIndex]
+	if slices.Contains(g.repeatedIndexes, siteIndex) {
+		g.setRequestState(site, reason)
+	} else if !hasReplied(site) && site.Reason != reason {
 		g.setReply(site, &evidence.Reply{Reason: reason})
 	}
 }
 
 // Merge adds a site's valid reply. The result does not depend on the order of merges or on duplicates.
 func (g *Gather) Merge(siteIndex int, reply *evidence.Reply) {
-	if reply.IsOutdated() && g.inputs.MethodVersion < answer.MethodVersion4 { // Those methods cannot record the packet's UnsentBound.
-		reply = &budgetRefusal
-	}
+	g.mergeFurtherReply(siteIndex, reply)
 	if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) || isPreferred(reply, &site.Reply) {
 		g.setReply(site, reply)
 	}
@@ -95,26 +102,34 @@ func (g *Gather) MergeInvalid(siteIndex int) {
 }
 
 func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
-	if site.CanReply {
-		g.pendingCount--
-	}
 	if site.State == evidence.Included {
 		g.fits = answer.FitCache{Rules: g.fits.Rules}
 	}
-	site.Reply, site.CanReply, g.decision = *reply, reply.Reason == evidence.ReasonLate, nil
+	site.Reply, g.decision = *reply, nil
+	g.setCanReply(site, reply.Reason == evidence.ReasonLate)
+}
+
+func (g *Gather) setCanReply(site *evidence.SiteResult, canReply bool) {
+	if site.CanReply {
+		g.pendingCount--
+	}
+	site.CanReply = canReply
 	if site.CanReply {
 		g.pendingCount++
 	}
 }
 
 // isPreferred is a total order of one site's replies: a packet, a withheld one, another abstention, a refusal and then a
-// failure; among packets the newer evidence version; and otherwise the order of their encodings.
+// failure; among packets a whole one, and then the newer evidence version; and otherwise the order of their encodings.
 func isPreferred(a, b *evidence.Reply) bool {
 	if a.State != b.State {
 		return b.State == evidence.Missing || a.State != evidence.Missing && a.State < b.State
 	}
 	if a.IsWithheld() != b.IsWithheld() {
 		return a.IsWithheld()
+	}
+	if a.IsPartial() != b.IsPartial() {
+		return b.IsPartial()
 	}
 	if a.Packet.EvidenceVersion != b.Packet.EvidenceVersion {
 		return a.Packet.EvidenceVersion > b.Packet.EvidenceVersion
@@ -155,6 +170,10 @@ func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
 		return pending
 	}
 	g.decision = g.fits.Decide(g.decided)
+	g.revision = withholding.Review(g.decided.Sites, g.decision.NeedsWithheld)
+	if len(g.revision.RefusalIndexes) > 0 && len(g.revision.RequestIndexes) == 0 {
+		g.deriveRefusals()
+	}
 	return nil
 }
 
@@ -166,6 +185,9 @@ func (g *Gather) IsDecisionOutdated() bool {
 
 // PrepareDecision does that work of TryClose in advance. It neither looks up a bound nor uses the PacketCache's packets.
 func (g *Gather) PrepareDecision() { g.updateDecision(false) }
+
+// GetDecidedInputs returns the inputs of the decision that TryClose has just returned. They have the duplicates and the derived refusals.
+func (g *Gather) GetDecidedInputs() *answer.Inputs { return g.decided }
 
 // NewRecord returns the record of the decision that TryClose has just returned.
 func (g *Gather) NewRecord(closedBy string) *answer.Record {
@@ -181,6 +203,7 @@ func (g *Gather) updateBounds() (isHolderPending bool) {
 	for index := range g.inputs.Sites {
 		site := &g.inputs.Sites[index]
 		if site.IsHeard() {
+			isHolderPending = isHolderPending || site.CanReply || site.IsRequestShed
 			continue
 		}
 		if bound := g.lookUpBound(index); bound != site.Bound {

@@ -171,7 +171,7 @@ func TestOutdatedPacketsLowerTheEvidenceCoverage(t *testing.T) {
 		{answer.MethodVersion4, 0, 1, false},
 		{answer.MethodVersion4, 1, 0.95, false},
 		{answer.MethodVersion4, 20, 0.8, true},
-		{answer.MethodVersion3, 1, 0.65, true}, // The site counts as refusing, with its catalog bound.
+		{answer.MethodVersion5, 20, 0.8, true},
 	} {
 		g, inputs := newTestGather(slices.Repeat([]int32{40}, 5))
 		inputs.MethodVersion = test.methodVersion

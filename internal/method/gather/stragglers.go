@@ -29,7 +29,7 @@ func (g *Gather) CanOmitStragglers(decision *answer.Decision, closedBy string) b
 	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
 		return false
 	}
-	if revision := g.reviewWithheld(decision); !revision.IsEmpty() {
+	if !g.revision.IsEmpty() {
 		return false
 	}
 	isCommon := decision.HasFigures() && len(evidence.ListPackets(g.decided.Sites)) >= minStragglerPacketCount

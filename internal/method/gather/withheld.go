@@ -1,26 +1,68 @@
 package gather
 
 import (
+	"slices"
+
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/withholding"
 )
 
-var budgetRefusal = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted}
-
-// ReviseWithheld applies withholding.Review to the replies of the last TryClose, which returned decision.
-// The sites to ask again become pending, and the others of the revision refuse. The caller must call TryClose again unless it is empty.
-func (g *Gather) ReviseWithheld(decision *answer.Decision) withholding.Revision {
-	revision := g.reviewWithheld(decision)
-	for _, index := range revision.RequestIndexes {
-		g.setReply(&g.inputs.Sites[index], &evidence.Reply{Reason: evidence.ReasonLate})
+// ReviseWithheld returns the sites to ask again after the last TryClose, and makes them pending. A site that has sent a packet keeps it
+// unless it sends a better one. The caller must call TryClose again if the result has a site.
+func (g *Gather) ReviseWithheld() (requestIndexes []int, demand withholding.Demand) {
+	if g.decision == nil {
+		g.revision = withholding.Review(g.decided.Sites, false)
 	}
-	for _, index := range revision.RefusalIndexes {
-		g.setReply(&g.inputs.Sites[index], &budgetRefusal)
+	for _, index := range g.revision.RequestIndexes {
+		if site := &g.inputs.Sites[index]; site.State == evidence.Included {
+			g.repeatedIndexes = append(g.repeatedIndexes, index)
+			g.setRequestState(site, evidence.ReasonLate)
+		} else {
+			g.setReply(site, &evidence.Reply{Reason: evidence.ReasonLate})
+		}
 	}
-	return revision
+	return g.revision.RequestIndexes, g.revision.Demand
 }
 
-func (g *Gather) reviewWithheld(decision *answer.Decision) withholding.Revision {
-	return withholding.Review(g.decided.Sites, decision != nil && decision.NeedsWithheld)
+// setRequestState records why a further request to site has no reply, or with evidence.ReasonNone that it has one.
+func (g *Gather) setRequestState(site *evidence.SiteResult, reason evidence.Reason) {
+	g.setCanReply(site, reason == evidence.ReasonLate)
+	site.IsRequestShed, site.Retry, g.decision = reason == evidence.ReasonShed, evidence.RetryNever, nil
+}
+
+// mergeFurtherReply ends the further request to a site that has sent a packet, if there is one.
+func (g *Gather) mergeFurtherReply(siteIndex int, reply *evidence.Reply) {
+	if position := slices.Index(g.repeatedIndexes, siteIndex); position >= 0 {
+		site := &g.inputs.Sites[siteIndex]
+		g.repeatedIndexes = slices.Delete(g.repeatedIndexes, position, position+1)
+		g.setRequestState(site, evidence.ReasonNone)
+		site.Retry = reply.Retry
+	}
+}
+
+// deriveRefusals replaces g.decided and g.decision by those in which the sites of g.revision refuse. Their replies stay, so a later reply can undo it.
+func (g *Gather) deriveRefusals() {
+	resolved, unresolved := *g.decided, g.decision
+	resolved.Sites = slices.Clone(resolved.Sites)
+	for _, index := range g.revision.RefusalIndexes {
+		site := &resolved.Sites[index]
+		site.Bound, site.Reply = site.WithheldBound, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: site.Retry}
+	}
+	g.decided, g.decision = &resolved, g.fits.Decide(&resolved)
+	g.keepAdvice(unresolved)
+}
+
+// keepAdvice adds to g.decision the advice of the decision without the refusals. If they cost it its figures, any further holder may make them unnecessary.
+func (g *Gather) keepAdvice(unresolved *answer.Decision) {
+	areFiguresLost := unresolved.HasFigures() && !g.decision.HasFigures()
+	hasHolder := func(recovery evidence.Recovery) bool {
+		return slices.ContainsFunc(g.decided.Sites, func(site evidence.SiteResult) bool {
+			account := site.GetAccount()
+			return account.UnsentBound > 0 && account.Recovery == recovery
+		})
+	}
+	advice := &g.decision.Advice
+	advice.ShouldWait = advice.ShouldWait || unresolved.ShouldWait || areFiguresLost && hasHolder(evidence.RecoveryByReply)
+	advice.ShedCouldChangeResult = advice.ShedCouldChangeResult || unresolved.ShedCouldChangeResult || areFiguresLost && hasHolder(evidence.RecoveryByRetry)
 }

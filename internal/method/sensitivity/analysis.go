@@ -1,8 +1,8 @@
-// Package sensitivity is the analysis of missing sites in method version 4. It repeats the caller's own decision
+// Package sensitivity is the analysis of unsent evidence in method versions 4 and 5. It repeats the caller's own decision
 // on a few completions of the evidence, each of which is about as adverse as the missing sites could be.
 //
 // Saved answers depend on every bit of Result.CouldChange and Result.IsDecisive.
-// tools/answer_verifier/method-4-missing-sites.md specifies the operations.
+// tools/answer_verifier/method-4-missing-sites.md and method-5-unsent-evidence.md specify the operations.
 package sensitivity
 
 import (
@@ -15,16 +15,13 @@ import (
 	"tolvera.example/oncopool/internal/method/posterior"
 )
 
-// Result says what the unheard sites could do to an answer with figures. A change is another status, or a leader outside the leading set.
+// Result says what the unsent evidence could do to an answer with figures. A change is another status, or a leader outside the leading set.
 type Result struct {
-	// CouldChange reports that a change by the unheard sites is possible.
+	// CouldChange reports that a change is possible.
 	CouldChange bool
-	// IsDecisive reports that they could change a suggestion that rests on sparse evidence.
+	// IsDecisive reports that it could change a suggestion that rests on sparse evidence.
 	IsDecisive bool
-	// ShouldWait reports that a change by the pending sites is likely, or that one of them holds a rare profile.
-	ShouldWait bool
-	// ShedCouldChange is CouldChange for the sites with evidence.ReasonShed alone.
-	ShedCouldChange bool
+	document.Advice
 }
 
 // DecideFunc returns the leading set under a completion, best first. It returns none for an escalation.
@@ -38,46 +35,46 @@ type analysis struct {
 	decide              DecideFunc
 }
 
-// Analyze examines the unheard ones of sites. fit is the posterior of their packets, and leading the result of decide for a nil completion.
+// Analyze examines the unsent evidence of sites. fit is the posterior of their packets, and leading the result of decide for a nil completion.
 // contenders holds the therapies that can be suggested or can be rivals.
-func Analyze(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
-	unheard, pending, shed := listBounds(sites)
-	if len(unheard) == 0 {
+func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
+	unsent := listBounds(sites)
+	if len(unsent.all) == 0 {
 		return Result{}
 	}
 	a := newAnalysis(fit, sites, contenders, leading, decide)
 	possible := severity{z: flagZ, unusualCount: a.heard.countUnusualPatients(), allowsFirstUse: true}
-	likely := severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
-	isRare := a.heard.packetCount < rarePacketCount
-	isSmallNetworkEscalation := a.leading == 0 && len(sites) <= smallNetworkSiteCount
-	if isRare || isSmallNetworkEscalation {
-		likely = possible
+	couldChange := a.findsChange(unsent.all, possible)
+	isFlagged := couldChange
+	// Method version 4 records only what the unheard sites could change.
+	if methodVersion < 5 && len(unsent.unheard) < len(unsent.all) {
+		isFlagged = a.findsChange(unsent.unheard, possible)
 	}
-	isSparse, couldChange := isRare && sumEffectiveCounts(fit) < sparseCourseCount, a.findsChange(unheard, possible)
-	isChangeLikely := couldChange && a.findsChange(pending, likely)
-	return Result{
-		CouldChange:     couldChange,
-		IsDecisive:      couldChange && isSparse && a.leading != 0,
-		ShouldWait:      isChangeLikely || isSparse && len(pending) > 0,
-		ShedCouldChange: couldChange && a.findsChange(shed, possible),
+	isSparse, pending := a.heard.packetCount < rarePacketCount && sumEffectiveCounts(fit) < sparseCourseCount, unsent.byRecovery[evidence.RecoveryByReply]
+	result := Result{CouldChange: isFlagged, IsDecisive: isFlagged && isSparse && a.leading != 0}
+	result.ShouldWait = isSparse && len(pending) > 0
+	if couldChange || isFlagged {
+		waiting, requesting := a.chooseSeverities(possible, len(sites))
+		result.ShouldWait = result.ShouldWait || a.findsChange(pending, waiting)
+		result.ShedCouldChangeResult = a.findsChange(unsent.byRecovery[evidence.RecoveryByRetry], possible)
+		result.NeedsWithheld = a.findsChange(unsent.byRecovery[evidence.RecoveryByRequest], requesting)
 	}
+	return result
 }
 
-// NeedsWithheld reports that a change by the unsent patients of the heard sites is likely. It takes the arguments of Analyze. No answer records the result.
-func NeedsWithheld(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) bool {
-	var bounds []float64
-	for index := range sites {
-		if bound := sites[index].GetUnsentBound(); bound > 0 {
-			bounds = append(bounds, float64(bound))
-		}
+// chooseSeverities returns the severities at which a gather of siteCount sites waits for a reply, and at which it asks again. No answer records them.
+func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, requesting severity) {
+	likely := severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
+	isSmallNetwork := siteCount <= smallNetworkSiteCount
+	switch {
+	case a.heard.packetCount < rarePacketCount, isSmallNetwork && a.leading == 0:
+		return possible, possible
+	case isSmallNetwork:
+		return likely, possible
+	case a.leading == 0:
+		return severity{z: max(likely.z, minEscalationZ)}, likely
 	}
-	if len(bounds) == 0 {
-		return false
-	}
-	slices.Sort(bounds)
-	slices.Reverse(bounds)
-	a := newAnalysis(fit, sites, contenders, leading, decide)
-	return a.findsChange(bounds, severity{z: withheldZScale / math.Sqrt(a.heard.packetCount)})
+	return likely, likely
 }
 
 func newAnalysis(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) *analysis {
@@ -86,26 +83,6 @@ func newAnalysis(fit *posterior.Posterior, sites []evidence.SiteResult, contende
 		a.leading.AddIf(therapy, true)
 	}
 	return a
-}
-
-// listBounds returns the positive bounds of the unheard sites, and of the pending and the shed ones among them, in descending order.
-func listBounds(sites []evidence.SiteResult) (unheard, pending, shed []float64) {
-	var holders []*evidence.SiteResult
-	for index := range sites {
-		if site := &sites[index]; !site.IsHeard() && site.Bound > 0 {
-			holders = append(holders, site)
-		}
-	}
-	slices.SortFunc(holders, func(first, second *evidence.SiteResult) int { return cmp.Compare(second.Bound, first.Bound) })
-	for _, site := range holders {
-		unheard = append(unheard, float64(site.Bound))
-		if site.CanReply {
-			pending = append(pending, float64(site.Bound))
-		} else if site.Reason == evidence.ReasonShed {
-			shed = append(shed, float64(site.Bound))
-		}
-	}
-	return unheard, pending, shed
 }
 
 func sumEffectiveCounts(fit *posterior.Posterior) (sum float64) {

@@ -40,7 +40,7 @@ func fitSites(sites []evidence.SiteResult, scope posterior.Scope) *posterior.Pos
 // analyzeSites allows every therapy. It also returns the number of completions.
 func analyzeSites(fit *posterior.Posterior, sites []evidence.SiteResult) (result sensitivity.Result, completionCount int) {
 	constraints := posterior.Constraints{Allowed: ^document.TherapySet(0) >> (document.MaxTherapyCount - len(fit.Estimates))}
-	result = sensitivity.Analyze(fit, sites, constraints.Allowed, fit.ChooseLeadingSet(constraints).Therapies, func(c *sensitivity.Completion) []int {
+	result = sensitivity.Analyze(5, fit, sites, constraints.Allowed, fit.ChooseLeadingSet(constraints).Therapies, func(c *sensitivity.Completion) []int {
 		completionCount++
 		return c.Apply(fit).ChooseLeadingSet(constraints).Therapies
 	})

@@ -23,10 +23,11 @@ const (
 // waitZScale over the square root of the packet count replaces flagZ in the decision to wait, which no answer records.
 const waitZScale = 2
 
-// withheldZScale is waitZScale for the decision to ask again for withheld packets.
-const withheldZScale = 2
+// minEscalationZ is the least that an escalation takes in its place, because a needless one costs more than a wait.
+const minEscalationZ = 0.2
 
-// Up to smallNetworkSiteCount enrolled sites, most queries have no late site. An escalation can then afford to wait for any possible change.
+// Up to smallNetworkSiteCount enrolled sites, most queries have no late site. An escalation can then afford to wait for
+// any possible change, and any answer to ask again for one.
 const smallNetworkSiteCount = 50
 
 // Constants lists the constants for the "method" member of an answer.

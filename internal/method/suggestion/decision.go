@@ -69,7 +69,6 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	failures.HasTooFewPatients = r.fit.Shown == 0
 	var chosen choice
 	var analysis sensitivity.Result
-	var needsWithheld bool
 	// Below these minimums nothing in the answer depends on an outcome.
 	if failures.AllowFigures() {
 		chosen = r.chooseTherapies()
@@ -77,14 +76,15 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 		decide := func(completion *sensitivity.Completion) []int {
 			return newRules(inputs, r.pool, completion).chooseTherapies().Therapies
 		}
-		analysis = sensitivity.Analyze(r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
-		needsWithheld = sensitivity.NeedsWithheld(r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
+		analysis = sensitivity.Analyze(inputs.MethodVersion, r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
+	} else if inputs.MethodVersion >= MethodVersion5 {
+		failures.IsDecisiveSiteMissing = sites.CouldUnsentGiveFigures(failures, inputs.Sites)
 	}
 	if failures.AllowFigures() {
 		failures.HasNoBenefit = len(chosen.Therapies) == 0
 		d.MissingCouldChangeTop = analysis.CouldChange
-		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange, NeedsWithheld: needsWithheld}
+		d.Advice = analysis.Advice
 		d.setFigures(r, &chosen)
 	} else {
 		d.Advice = sites.AdviseWithoutFigures()

@@ -43,7 +43,9 @@ func (d *Decision) formatHeadline(q *document.Query) string {
 		"Fewer than 3 sites sent counts, but the abstaining sites may hold matching patients, each too few to release.")
 	addIf(len(d.Ranking) == 0 && len(d.ReversalPossible) > 0, "The sites disagree strongly.")
 	addIf(d.isForOwnType, "The rates are estimated for "+d.guidance.PatientBlock+", and the counts cover all matching cancer types.")
-	addIf(d.MissingCouldChangeTop, "Sites that were not heard could change the result.")
+	if d.MissingCouldChangeTop {
+		sentences = append(sentences, d.describeUnsentEvidence(q.Sites))
+	}
 	addIf(len(d.Ranking) > 0, "Observed rates are not proof of benefit.")
 	return joinSentences(append(sentences, d.DescribeUnboundedSites(q)...)...)
 }

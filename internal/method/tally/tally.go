@@ -16,7 +16,7 @@ const LargestBoundCount = 3
 // unknownPatientCount stands for evidence.UnknownBound in sums. It outweighs all packets of any network.
 const unknownPatientCount = 1 << 44
 
-// Group is a set of sites that were not heard.
+// Group is a set of sites with unsent evidence.
 type Group struct {
 	// HolderCount counts those that may hold matching patients.
 	SiteCount, HolderCount int
@@ -28,9 +28,9 @@ type Group struct {
 	LargestBounds [LargestBoundCount]int32
 }
 
-// addSite adds a site with bound. A duplicate has no part in the site coverage.
-func (g *Group) addSite(bound int32, weight float64, isDuplicate bool) {
-	if !isDuplicate {
+// addSite adds a site with bound. addsSite is false if its reply would not raise the site coverage.
+func (g *Group) addSite(bound int32, weight float64, addsSite bool) {
+	if addsSite {
 		g.SiteCount++
 	}
 	g.HolderCount += int(min(bound, 1))
@@ -61,9 +61,9 @@ type Tally struct {
 	heardSiteCount, PacketCount int
 	HeardPatientCount           int64
 	heardWeight                 float64
-	// unsentBound sums the bounds of the withheld and the outdated packets. Their sites are heard.
+	// unsentBound sums the evidence.Account.UnsentBound of the heard sites.
 	unsentBound int64
-	// Pending and Shed are disjoint parts of Unheard. awaitable is their union.
+	// Pending and Shed are disjoint, and hold unheard sites and those that are asked again. awaitable is their union.
 	Unheard, Pending, Shed, awaitable Group
 	hasBudgetRefusal                  bool
 }
@@ -76,29 +76,33 @@ func ComputeSiteWeight(patientCount int32, maxWeight float64) float64 {
 // New sums sites. maxWeight is the most that one site weighs in the pooling, or 0 if the method ignores weights.
 func New(methodVersion int, sites []evidence.SiteResult, maxWeight float64) (t Tally) {
 	for index := range sites {
-		switch site := &sites[index]; site.State {
-		case evidence.Included:
-			t.heardSiteCount++
+		site := &sites[index]
+		account := site.GetAccount()
+		t.hasBudgetRefusal = t.hasBudgetRefusal || site.IsUnpaid() && !site.IsWithheld()
+		if site.State == evidence.Included {
 			t.PacketCount++
-			t.HeardPatientCount += int64(site.Packet.PatientCount)
-			t.heardWeight += ComputeSiteWeight(site.Packet.PatientCount, maxWeight)
-			t.unsentBound += int64(site.Packet.UnsentBound)
-			t.hasBudgetRefusal = t.hasBudgetRefusal || site.IsOutdated()
-		case evidence.Abstained:
+			t.HeardPatientCount += int64(account.SentCount)
+			t.heardWeight += ComputeSiteWeight(account.SentCount, maxWeight)
+		}
+		if site.IsHeard() {
 			t.heardSiteCount++
-			t.unsentBound += int64(site.WithheldBound)
-		default:
-			bound, isDuplicate := site.GetUnheardBound(methodVersion), site.Reason == evidence.ReasonDuplicate
-			weight := ComputeSiteWeight(bound, maxWeight)
-			t.hasBudgetRefusal = t.hasBudgetRefusal || site.Reason == evidence.ReasonBudgetExhausted
-			t.Unheard.addSite(bound, weight, isDuplicate)
-			if site.CanReply {
-				t.Pending.addSite(bound, weight, isDuplicate)
-				t.awaitable.addSite(bound, weight, isDuplicate)
-			} else if site.Reason == evidence.ReasonShed {
-				t.Shed.addSite(bound, weight, isDuplicate)
-				t.awaitable.addSite(bound, weight, isDuplicate)
+			t.unsentBound += int64(account.UnsentBound)
+			if account.Recovery < evidence.RecoveryByRetry {
+				continue
 			}
+		}
+		bound, addsSite := site.GetUnheardBound(methodVersion), !site.IsHeard() && site.Reason != evidence.ReasonDuplicate
+		weight := ComputeSiteWeight(bound, maxWeight)
+		if !site.IsHeard() {
+			t.Unheard.addSite(bound, weight, addsSite)
+		}
+		switch account.Recovery {
+		case evidence.RecoveryByReply:
+			t.Pending.addSite(bound, weight, addsSite)
+			t.awaitable.addSite(bound, weight, addsSite)
+		case evidence.RecoveryByRetry:
+			t.Shed.addSite(bound, weight, addsSite)
+			t.awaitable.addSite(bound, weight, addsSite)
 		}
 	}
 	return t
@@ -162,6 +166,20 @@ func (t *Tally) NewEscalation() document.Result {
 	}}
 }
 
+// CouldUnsentGiveFigures reports whether failures has both coverages, and lacks only packets or a row that the unsent evidence of sites could give.
+func (t *Tally) CouldUnsentGiveFigures(failures document.Failures, sites []evidence.SiteResult) bool {
+	if failures.AllowFigures() || failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow {
+		return false
+	}
+	packetCount := t.PacketCount
+	for index := range sites {
+		if site := &sites[index]; site.State != evidence.Included && site.Reason != evidence.ReasonDuplicate && site.GetAccount().UnsentBound > 0 {
+			packetCount++
+		}
+	}
+	return packetCount >= MinContributingSites && t.Unheard.Bound+t.unsentBound > 0
+}
+
 // FindFailures returns the conditions of an escalation that depend on no therapy's counts.
 func (t *Tally) FindFailures() document.Failures {
 	return document.Failures{
@@ -170,8 +188,19 @@ func (t *Tally) FindFailures() document.Failures {
 	}
 }
 
-// AdviseWithoutFigures returns the advice for an answer without figures: whether the pending or the shed sites could give it some.
+// couldEndOtherFailure reports whether the sites of arriving could remove a further reason of an escalation for the site coverage.
+func (t *Tally) couldEndOtherFailure(arriving Group) bool {
+	completesEvidence := t.isEvidenceCoverageLow() && t.computeEvidenceCoverage(arriving) >= document.RequiredEvidenceCoverage
+	completesPackets := t.PacketCount < MinContributingSites && t.PacketCount+arriving.HolderCount >= MinContributingSites
+	return t.isSiteCoverageLow() && (completesEvidence || completesPackets)
+}
+
+// AdviseWithoutFigures returns the advice for an answer without figures: whether the pending, the shed or the paying sites could give it some.
 func (t *Tally) AdviseWithoutFigures() document.Advice {
 	canShedSitesHelp := t.Shed.HolderCount > 0 || t.Shed.SiteCount > 0 && t.isSiteCoverageLow()
-	return document.Advice{ShouldWait: t.couldGiveFigures(t.Pending), ShedCouldChangeResult: canShedSitesHelp && t.couldGiveFigures(t.awaitable)}
+	return document.Advice{
+		ShouldWait:            t.couldGiveFigures(t.Pending) || t.couldEndOtherFailure(t.Pending),
+		ShedCouldChangeResult: canShedSitesHelp && t.couldGiveFigures(t.awaitable),
+		NeedsWithheld:         !t.isSiteCoverageLow() && !t.isEvidenceCoverageLow(),
+	}
 }

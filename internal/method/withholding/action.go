@@ -68,6 +68,22 @@ func (d Demand) getMinRetry() evidence.Retry {
 	return evidence.RetryAlways
 }
 
+// AllowsWithholding reports whether a site may answer d with the bound of a small packet.
+func (d Demand) AllowsWithholding() bool { return d.IsCommon && !d.IsRepeated }
+
+// GetLimitPercent returns the share of its limit up to which a site pays under d for a packet of patientCount, and for its needed sections.
+func (d Demand) GetLimitPercent(patientCount int32) uint64 {
+	switch {
+	case !d.IsCommon:
+		return 100
+	case d.IsRepeated:
+		return maxCommonPercent
+	case patientCount > evidence.MaxWithheldBound:
+		return maxFirstRequestPercent
+	}
+	return NearLimitPercent
+}
+
 // ChooseAction returns the action of site, and its reply for ActionWithhold and ActionRefuse.
 func (d Demand) ChooseAction(site *Site) (Action, evidence.Reply) {
 	isMinor := site.TotalBound <= d.MaxTotalBound || site.CoarseBound <= d.MaxCoarseBound
@@ -81,9 +97,9 @@ func (d Demand) ChooseAction(site *Site) (Action, evidence.Reply) {
 		return ActionSend, evidence.Reply{}
 	case !canPay && site.HasPaidPacket():
 		return ActionReplay, evidence.Reply{}
-	case site.isSmall() && d.IsCommon && !d.IsRepeated:
+	case site.isSmall() && d.AllowsWithholding():
 		return ActionWithhold, evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: bound, Retry: retry}
-	case site.isWithin(maxFirstRequestPercent):
+	case site.isWithin(d.GetLimitPercent(site.PatientCount)):
 		return ActionSend, evidence.Reply{}
 	}
 	return ActionRefuse, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: retry}

@@ -2,7 +2,7 @@
 //
 //  1. Network.StateDemand: the entry states from the catalogs which small packets a query does not need.
 //  2. Demand.ChooseAction: a site sends, replays, withholds or refuses a packet that it has not paid for.
-//  3. Review: the entry finds the withheld packets that the replies show to matter, and asks for them again.
+//  3. Review: the entry finds the unpaid evidence that the replies show to matter, and asks for it again.
 //
 // The first two only estimate, so a wrong catalog costs points or a round trip. The third enforces the limits
 // that an answer promises. See journal/withheld-packets.md.
@@ -36,9 +36,11 @@ const (
 
 // Demand is the part of a request that says which new packets the query needs. The zero value needs all, and may spend a site's reserve.
 type Demand struct {
-	// IsCommon is set unless the entry knows that the profile is rare, and not only guesses it. The other fields are 0 without it.
+	// Sections holds the sections that the answer needs like the totals. It is empty before method version 5.
+	Sections evidence.SectionSet
+	// IsCommon is set unless the replies have shown that the profile is rare. The following fields are 0 without it.
 	IsCommon bool
-	// IsRepeated marks the second request for a packet that the replies have shown to be needed.
+	// IsRepeated marks a further request for a packet that the replies have shown to be needed, and the first for a profile that is probably rare.
 	IsRepeated bool
 	// Floor is the bound from which the query needs the packet of every site. It is at most evidence.MaxWithheldBound + 1.
 	Floor int32
@@ -90,8 +92,8 @@ func CountFilters(p *profile.Profile) (filterCount int) {
 	return filterCount
 }
 
-// StateDemand returns the demand of a query's first request. samples holds the sites whose catalogs
-// the entry has, which it reorders. filterCount is the result of CountFilters.
+// StateDemand returns the demand of a query's first request. It never opens a reserve, because the other regions can hold any number of patients.
+// samples holds the sites whose catalogs the entry has, which it reorders. filterCount is the result of CountFilters.
 func (n *Network) StateDemand(samples []Sample, filterCount int) Demand {
 	var holders histogram
 	var sampledTotal int64
@@ -101,7 +103,7 @@ func (n *Network) StateDemand(samples []Sample, filterCount int) Demand {
 	}
 	extrapolatedBound := findMedianShare(samples, sampledTotal) * float64(max(n.totalBoundSum-sampledTotal, 0))
 	if float64(holders.sum)+extrapolatedBound < minCommonEstimate {
-		return Demand{}
+		return Demand{IsCommon: true, IsRepeated: true}
 	}
 	estimate := float64(holders.sum) + extrapolationShare*extrapolatedBound
 	for range filterCount {

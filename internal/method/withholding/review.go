@@ -4,94 +4,24 @@ import (
 	"cmp"
 	"slices"
 
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-const (
-	// A profile is also rare with fewer than rareHolderCount holders, if they are under a quarter of the sites.
-	rareHolderCount = 40
-	// Review turns withheld packets into refusals in preference to a second request only down to this site coverage.
-	minSpareSiteCoverage = 0.85
-	// OutdatedRetry is the evidence.Reply.Retry of an outdated packet until its site has been asked again.
-	// The packet does not state one, so it is the highest that such a site can have.
-	OutdatedRetry = evidence.RetryIfDecisive
-)
+// Review turns withheld packets into refusals in preference to a further request only down to this site coverage.
+const minSpareSiteCoverage = 0.85
 
-// Revision is what an entry must change before it saves an answer. It is empty if nothing.
+// Revision is what an answer needs before it is saved. It is empty if nothing.
 type Revision struct {
 	// RequestIndexes lists the sites to ask again, with Demand.
 	RequestIndexes []int
 	Demand         Demand
-	// RefusalIndexes lists the sites whose withheld packet is needed, but which would not pay for it. They count as refused for their budget.
+	// RefusalIndexes lists the sites whose withheld packet an answer may not have, and which are not asked to pay for it.
+	// An answer that is saved without a further reply lists them as refused for their budget.
 	RefusalIndexes []int
 }
 
 // IsEmpty reports whether the answer may be saved as it is.
 func (r *Revision) IsEmpty() bool { return len(r.RequestIndexes)+len(r.RefusalIndexes) == 0 }
-
-// totals sums the sites of a gather.
-type totals struct {
-	siteCount, heardSiteCount, holderCount int
-	patientCount, withheldBound            int64
-	// unheardBound sums the bounds of the missing and refused sites and of the outdated packets.
-	unheardBound int64
-	// pending sums the sites that can still reply.
-	pending arrivals
-}
-
-// arrivals sums what some sites would add to the coverages.
-type arrivals struct {
-	bound        int64
-	unheardCount int
-}
-
-func (a *arrivals) addSite(site *evidence.SiteResult) {
-	a.bound += int64(getLackingBound(site))
-	if !site.IsHeard() {
-		a.unheardCount++
-	}
-}
-
-func sumSites(sites []evidence.SiteResult) (t totals, candidateIndexes []int) {
-	for index := range sites {
-		site := &sites[index]
-		if site.IsWithheld() || site.Retry != evidence.RetryNever {
-			candidateIndexes = append(candidateIndexes, index)
-		}
-		if site.Reason != evidence.ReasonDuplicate {
-			t.siteCount++
-		}
-		if site.IsHeard() {
-			t.heardSiteCount++
-			t.patientCount += int64(site.Packet.PatientCount)
-			t.withheldBound += int64(site.WithheldBound)
-			t.unheardBound += int64(site.Packet.UnsentBound)
-			t.holderCount += int(min(site.Packet.PatientCount+site.WithheldBound, 1))
-		} else if t.unheardBound += int64(site.Bound); site.CanReply {
-			t.pending.addSite(site)
-		}
-	}
-	return t, candidateIndexes
-}
-
-func (t *totals) isRare() bool {
-	return t.patientCount < RarePatientCount || t.holderCount < min(rareHolderCount, t.heardSiteCount/4)
-}
-
-func (t *totals) exceedsWithheldLimit() bool {
-	return 100*t.withheldBound > document.MaxWithheldPercent*t.patientCount
-}
-
-// hasSiteCoverage reports whether the site coverage is met, once arrivingCount further sites have been heard.
-func (t *totals) hasSiteCoverage(arrivingCount int) bool {
-	return document.ComputeSiteCoverage(t.heardSiteCount+arrivingCount, t.siteCount) >= document.RequiredSiteCoverage
-}
-
-// hasEvidenceCoverage reports whether the evidence coverage is met, once sites with arrivingBound have sent that many patients.
-func (t *totals) hasEvidenceCoverage(arrivingBound int64) bool {
-	return float64(t.patientCount+arrivingBound) >= document.RequiredEvidenceCoverage*float64(t.patientCount+t.withheldBound+t.unheardBound)
-}
 
 // reviewer builds a Revision.
 type reviewer struct {
@@ -114,95 +44,101 @@ func (r *reviewer) takeWhile(minRetry, maxRetry evidence.Retry, take func(index 
 	})
 }
 
-// getLackingBound returns the most patients that site has not sent.
-func getLackingBound(site *evidence.SiteResult) int32 {
-	if site.IsHeard() {
-		return site.GetUnsentBound()
-	}
-	return site.Bound
-}
-
 // requestPacket counts the packet of a site as sent, with the fewest patients that it can have.
 func (r *reviewer) requestPacket(index int) {
 	site := &r.sites[index]
 	r.RequestIndexes = append(r.RequestIndexes, index)
-	if site.IsWithheld() {
-		r.withheldBound -= int64(site.WithheldBound)
-		r.patientCount += int64(max((site.WithheldBound-1)/4*4+1, evidence.MinPatientCount))
-		return
-	}
-	r.unheardBound -= int64(getLackingBound(site))
+	account, patientCount := site.GetAccount(), max(site.Packet.PatientCount, computeMinPatientCount(site.WithheldBound))
+	r.sentCount, r.unsentBound = r.sentCount+int64(patientCount-account.SentCount), r.unsentBound-int64(account.UnsentBound)
+	r.heard.patientCount += int64(patientCount - site.Packet.PatientCount)
+	r.withheldBound -= int64(site.WithheldBound)
 	if !site.IsHeard() {
-		r.heardSiteCount, r.patientCount = r.heardSiteCount+1, r.patientCount+evidence.MinPatientCount
+		r.heard.siteCount++
 	}
 }
 
 func (r *reviewer) refusePacket(index int) {
-	if site := &r.sites[index]; site.IsWithheld() {
-		r.RefusalIndexes = append(r.RefusalIndexes, index)
-		r.withheldBound, r.unheardBound = r.withheldBound-int64(site.WithheldBound), r.unheardBound+int64(site.WithheldBound)
-		r.heardSiteCount--
-	}
+	r.RefusalIndexes = append(r.RefusalIndexes, index)
+	r.withheldBound -= int64(r.sites[index].WithheldBound)
+	r.heard.siteCount--
 }
 
-// requestDecisive asks for the packets without which the answer is likely to change, or lacks a coverage.
-func (r *reviewer) requestDecisive(isChangeLikely bool) {
-	var payable arrivals
+// requestDecisive asks for all packets if needsAll, and otherwise for as few as give both coverages. It asks for none
+// if the coverages are out of reach. It reports whether they are within reach without a site that has yet to reply.
+func (r *reviewer) requestDecisive(needsAll bool) (isSelfSufficient bool) {
+	minRetry := r.Demand.getMinRetry()
+	var payable, awaited arrivals
 	for _, index := range r.openIndexes {
-		if site := &r.sites[index]; site.Retry >= evidence.RetryIfDecisive {
+		if site := &r.sites[index]; site.Retry >= minRetry {
 			payable.addSite(site)
 		}
 	}
-	// A second request takes one round trip, whereas a late site can take until the deadline.
-	var awaited arrivals
-	if !r.hasEvidenceCoverage(payable.bound) || !r.hasSiteCoverage(payable.unheardCount) {
-		awaited = r.pending
+	// A further request takes one round trip, whereas a late site can take until the deadline.
+	isSelfSufficient = r.hasCoverages(payable)
+	if !isSelfSufficient {
+		awaited = r.awaitable
 	}
-	isCoverageInReach := r.hasEvidenceCoverage(payable.bound+awaited.bound) && r.hasSiteCoverage(payable.unheardCount+awaited.unheardCount)
-	r.takeWhile(evidence.RetryIfDecisive, evidence.RetryAlways, r.requestPacket, func(site *evidence.SiteResult) bool {
-		raisesCoverage := !r.hasEvidenceCoverage(awaited.bound) || !site.IsHeard() && !r.hasSiteCoverage(awaited.unheardCount)
-		return isChangeLikely || isCoverageInReach && raisesCoverage
-	})
+	if r.hasCoverages(arrivals{payable.bound + awaited.bound, payable.unheardCount + awaited.unheardCount}) {
+		r.takeWhile(minRetry, evidence.RetryAlways, r.requestPacket, func(site *evidence.SiteResult) bool {
+			return needsAll || !r.hasEvidenceCoverage(awaited) || !site.IsHeard() && !r.hasSiteCoverage(awaited)
+		})
+	}
+	return isSelfSufficient
 }
 
-// Review examines the replies of a gather whose first round is over. isChangeLikely is document.Advice.NeedsWithheld of their decision.
+// limitWithheld leaves only the withheld packets that an answer may have. It asks only the sites with at least minRetry.
+func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
+	r.openIndexes = slices.DeleteFunc(r.openIndexes, func(index int) bool { return !r.sites[index].IsWithheld() })
+	isRare := r.heard.isRare()
+	isExcessive := func(*evidence.SiteResult) bool { return isRare || r.exceedsWithheldLimit() }
+	// A refusal costs neither points nor a round trip, but it lowers the site coverage.
+	r.takeWhile(evidence.RetryNever, evidence.RetryIfDecisive, r.refusePacket, func(site *evidence.SiteResult) bool {
+		return isExcessive(site) && float64(r.heard.siteCount-1) >= minSpareSiteCoverage*float64(r.whole.siteCount)
+	})
+	r.takeWhile(minRetry, evidence.RetryAlways, r.requestPacket, isExcessive)
+	r.takeWhile(evidence.RetryNever, evidence.RetryAlways, r.refusePacket, isExcessive)
+}
+
+// Review examines the accounts of a gather whose first round is over. needsAll is document.Advice.NeedsWithheld of their decision.
 //
-// A rare profile needs every current packet, and so does a result that the withheld packets are likely to change. Any other one needs
+// A rare profile needs every current packet, and so does a result that the unpaid evidence is likely to change. Any other one needs
 // as few as give it both coverages and keep the withheld bounds within document.MaxWithheldPercent.
-func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
+// The reserves open only for a profile that is rare whatever the other sites send.
+func Review(sites []evidence.SiteResult, needsAll bool) Revision {
 	r := reviewer{sites: sites}
-	r.totals, r.openIndexes = sumSites(sites)
+	for index := range sites {
+		if site := &sites[index]; site.IsWithheld() || site.Retry != evidence.RetryNever && site.GetAccount().Recovery == evidence.RecoveryByRequest {
+			r.openIndexes = append(r.openIndexes, index)
+		}
+	}
 	if len(r.openIndexes) == 0 {
 		return Revision{}
 	}
-	if r.isRare() {
-		isNeeded := func(*evidence.SiteResult) bool { return true }
-		r.takeWhile(evidence.RetryIfRare, evidence.RetryAlways, r.requestPacket, isNeeded)
-		r.takeWhile(evidence.RetryNever, evidence.RetryNever, r.refusePacket, isNeeded)
-		return r.Revision
-	}
-	r.Demand = Demand{IsCommon: true, IsRepeated: true}
-	getPacketBound := func(index int) int32 { return sites[index].Packet.PatientCount + getLackingBound(&sites[index]) }
 	slices.SortStableFunc(r.openIndexes, func(a, b int) int {
-		return cmp.Or(cmp.Compare(sites[b].Retry, sites[a].Retry), cmp.Compare(getPacketBound(b), getPacketBound(a)))
+		return cmp.Or(cmp.Compare(sites[b].Retry, sites[a].Retry), cmp.Compare(sites[b].GetMaxPatientCount(), sites[a].GetMaxPatientCount()))
 	})
-	r.requestDecisive(isChangeLikely)
-	r.openIndexes = slices.DeleteFunc(r.openIndexes, func(index int) bool { return !sites[index].IsWithheld() })
-	// A refusal costs neither points nor a round trip, but it lowers the site coverage.
-	r.takeWhile(evidence.RetryNever, evidence.RetryIfDecisive, r.refusePacket, func(*evidence.SiteResult) bool {
-		return r.exceedsWithheldLimit() && float64(r.heardSiteCount-1) >= minSpareSiteCoverage*float64(r.siteCount)
-	})
-	exceedsLimit := func(*evidence.SiteResult) bool { return r.exceedsWithheldLimit() }
-	r.takeWhile(evidence.RetryIfDecisive, evidence.RetryAlways, r.requestPacket, exceedsLimit)
-	r.takeWhile(evidence.RetryNever, evidence.RetryIfRare, r.refusePacket, exceedsLimit)
+	r.totals = sumSites(sites)
+	isRare := r.whole.isRare()
+	if !isRare {
+		r.Demand = Demand{IsCommon: true, IsRepeated: true}
+	}
+	// A site near its limit pays for no answer that may still escalate, or that a late site may leave within the limit.
+	minRetry := evidence.RetryAlways
+	if r.requestDecisive(needsAll || isRare) {
+		minRetry = evidence.RetryIfDecisive
+	}
+	r.limitWithheld(minRetry)
 	return r.Revision
 }
 
-// SetRetry sets the Retry with which Review takes a reply to d. It ensures that no site is asked a third time.
+// SetRetry sets the Retry with which Review takes a reply to d. A site is asked again only with a higher demand, so it gets at most three.
+// A partial packet does not state one, so it has the highest that such a site can have.
 func (d Demand) SetRetry(reply *evidence.Reply) {
-	if !d.IsCommon || d.IsRepeated {
-		reply.Retry = evidence.RetryNever
-	} else if reply.IsOutdated() {
-		reply.Retry = OutdatedRetry
+	maxRetry := d.getMinRetry() - 1
+	switch {
+	case reply.IsPartial():
+		reply.Retry = maxRetry
+	case !reply.IsWithheld() || !d.AllowsWithholding():
+		reply.Retry = min(reply.Retry, maxRetry)
 	}
 }

@@ -1,6 +1,22 @@
 package withholding
 
-// A site pays for a section only up to these shares of its limit and of the requester's, and keeps the rest for totals.
+import (
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// ListNeededSections returns the Demand.Sections of a query: the counts of patientBlock, unless it is empty, and those that can bar a leader by survival.
+func ListNeededSections(endpoint profile.Endpoint, patientBlock string) (sections evidence.SectionSet) {
+	if patientBlock != "" {
+		sections |= evidence.SectionBlocks
+	}
+	if endpoint == profile.EndpointAlive {
+		sections |= evidence.SectionEarlier
+	}
+	return sections
+}
+
+// A site pays for a section that the request does not name only up to these shares of its limit and of the requester's, and keeps the rest for totals.
 // The earlier endpoint prevents wrong suggestions, whereas blocks only refine the rates. See journal/packet-sections.md.
 const (
 	earlierLimitPercent = 90
@@ -8,9 +24,9 @@ const (
 	BlocksLimitPercent = 50
 )
 
-// GetEarlierLimitPercent returns the share for the packet of the earlier endpoint.
+// GetEarlierLimitPercent returns the share for the packet of the earlier endpoint, in a request of method version 4.
 func (d Demand) GetEarlierLimitPercent() uint64 {
-	if d.IsCommon {
+	if d.AllowsWithholding() {
 		return NearLimitPercent
 	}
 	return earlierLimitPercent

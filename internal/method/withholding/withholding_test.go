@@ -33,14 +33,15 @@ func TestDemandFollowsTheCoarseBounds(t *testing.T) {
 		t.Error("expected a profile of 20,000 patients to have a floor with one filter, and none with three")
 	}
 	network, samples = newTestNetwork(20_000)
-	if demand := network.StateDemand(samples, 0); demand != (Demand{}) {
+	withoutReserve := Demand{IsCommon: true, IsRepeated: true}
+	if demand := network.StateDemand(samples, 0); demand != withoutReserve {
 		t.Errorf("a rare profile has the demand %+v", demand)
 	}
 	samples[0].CoarseBound = 512
-	if demand := network.StateDemand(samples, 0); demand != (Demand{}) {
+	if demand := network.StateDemand(samples, 0); demand != withoutReserve {
 		t.Errorf("a rare profile with one referral center has the demand %+v", demand)
 	}
-	if demand := network.StateDemand(nil, 0); demand != (Demand{}) {
+	if demand := network.StateDemand(nil, 0); demand != withoutReserve {
 		t.Errorf("an entry without catalogs has the demand %+v", demand)
 	}
 }
@@ -124,6 +125,7 @@ func newRefused(count int, retry evidence.Retry) []evidence.SiteResult {
 func TestReview(t *testing.T) {
 	common, payable := newIncluded(100, 20), newWithheld(10, 8, evidence.RetryAlways)
 	reserved, large := newRefused(1, evidence.RetryIfRare), newIncluded(70, 200)
+	shed := []evidence.SiteResult{{Reply: evidence.Reply{Reason: evidence.ReasonShed}, Bound: 640}}
 	abstaining := slices.Repeat([]evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Abstained}}}, 300)
 	for _, test := range []struct {
 		name                       string
@@ -145,10 +147,15 @@ func TestReview(t *testing.T) {
 			name: "few patients", isRare: true, requestCount: 2, refusalCount: 1,
 			sites: [][]evidence.SiteResult{newIncluded(45, 20), newWithheld(1, 4, evidence.RetryIfRare), newWithheld(1, 4, evidence.RetryNever), reserved},
 		},
-		{name: "outdated, within the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, OutdatedRetry)}},
-		{name: "outdated, decisive for the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, OutdatedRetry), {{Bound: 160}}}, requestCount: 3},
-		{name: "outdated, beside too many withheld", sites: [][]evidence.SiteResult{common, newOutdated(2, 9, OutdatedRetry), newWithheld(14, 8, evidence.RetryIfRare)}, refusalCount: 2},
-		{name: "outdated, rare", sites: [][]evidence.SiteResult{newOutdated(2, 9, OutdatedRetry), newOutdated(1, 9, evidence.RetryNever)}, isRare: true, requestCount: 2},
+		{name: "outdated, within the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, evidence.RetryIfDecisive)}},
+		{name: "outdated, decisive for the coverage", sites: [][]evidence.SiteResult{common, newOutdated(10, 9, evidence.RetryIfDecisive), {{Bound: 160}}}, requestCount: 3},
+		{name: "outdated, beside too many withheld", sites: [][]evidence.SiteResult{common, newOutdated(2, 9, evidence.RetryIfDecisive), newWithheld(14, 8, evidence.RetryIfRare)}, refusalCount: 2},
+		{name: "outdated, rare", sites: [][]evidence.SiteResult{newOutdated(2, 9, evidence.RetryIfDecisive), newOutdated(1, 1, evidence.RetryNever)}, isRare: true, requestCount: 2},
+		{name: "rare, coverage out of reach", sites: [][]evidence.SiteResult{newOutdated(2, 9, evidence.RetryIfRare), newOutdated(1, 9, evidence.RetryNever)}, isRare: true},
+		{name: "rare, with a late holder", sites: [][]evidence.SiteResult{newIncluded(5, 20), reserved, {{Bound: 40, CanReply: true}}}, isRare: true, requestCount: 1},
+		{name: "common by a late holder", sites: [][]evidence.SiteResult{newIncluded(20, 20), newWithheld(1, 8, evidence.RetryIfRare), {{Bound: 3000, CanReply: true}}}, refusalCount: 1},
+		{name: "common by its refusals", sites: [][]evidence.SiteResult{newRefused(120, evidence.RetryIfRare)}},
+		{name: "coverage needs a shed site and payments", sites: [][]evidence.SiteResult{common, newOutdated(40, 9, evidence.RetryIfDecisive), shed}, requestCount: 6},
 		{name: "refusals within both coverages", sites: [][]evidence.SiteResult{large, newRefused(17, evidence.RetryIfDecisive)}},
 		{name: "refusals decisive for the site coverage", sites: [][]evidence.SiteResult{large, payable, newRefused(30, evidence.RetryIfDecisive)}, requestCount: 8},
 		{name: "refusals decisive for the evidence coverage", sites: [][]evidence.SiteResult{common, newRefused(22, evidence.RetryIfDecisive)}, requestCount: 4},
@@ -177,7 +184,7 @@ func TestOneRevisionMeetsTheWithheldLimit(t *testing.T) {
 		for _, index := range revision.RefusalIndexes {
 			sites[index] = evidence.SiteResult{Reply: evidence.Reply{State: evidence.Refused}, Bound: sites[index].WithheldBound}
 		}
-		if revised, _ := sumSites(sites); revised.exceedsWithheldLimit() || revised.isRare() && revised.withheldBound > 0 {
+		if revised := sumSites(sites); revised.exceedsWithheldLimit() || revised.heard.isRare() && revised.withheldBound > 0 {
 			t.Fatalf("trial %d: %+v after %+v", trial, revised, revision)
 		}
 	}

@@ -83,7 +83,8 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 // AppendRequestBody appends the fields of request that a relay passes on unchanged.
 func AppendRequestBody(buffer []byte, request *Request) []byte {
 	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
-	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited)|encodeFlag(request.Demand.IsCommon)<<1|encodeFlag(request.Demand.IsRepeated)<<2)
+	flags := encodeFlag(request.IsUnlimited) | encodeFlag(request.Demand.IsCommon)<<1 | encodeFlag(request.Demand.IsRepeated)<<2
+	buffer = binary.AppendUvarint(buffer, flags|uint64(request.Demand.Sections)<<3)
 	buffer = varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
 	if demand := request.Demand; demand.IsCommon {
 		for _, value := range [...]int32{demand.Floor, demand.MaxTotalBound, demand.MaxCoarseBound} {
@@ -114,6 +115,7 @@ func ParseRequestBody(body []byte) (request Request, err error) {
 		readBound := func() int32 { return int32(min(reader.ReadUint(), evidence.UnknownBound)) }
 		request.Demand = withholding.Demand{IsCommon: true, IsRepeated: flags&4 != 0, Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound()}
 	}
+	request.Demand.Sections = evidence.SectionSet(flags>>3) & evidence.AllSections
 	return request, skipUnknownFields(&reader)
 }
 
@@ -167,20 +169,24 @@ type CatalogDescription struct {
 	// SketchExtension is the rest of the duplicates.Sketch. SketchVersion is duplicates.SketchVersion of the site's release.
 	SketchExtension cbor.ByteString `cbor:",omitempty"`
 	SketchVersion   uint8           `cbor:",omitempty"`
+	// StableSketch is duplicates.Sketches.Stable, if HasStableSketch. A coordinator of network version 4 drops both, and the site then registers them again.
+	StableSketch    cbor.ByteString `cbor:",omitempty"`
+	HasStableSketch bool            `cbor:",omitempty"`
 }
 
-// SetSketch stores sketch, which may be nil.
-func (d *CatalogDescription) SetSketch(sketch duplicates.Sketch) {
+// SetSketch stores sketches, which may be zero.
+func (d *CatalogDescription) SetSketch(sketches duplicates.Sketches) {
 	d.Sketch, d.SketchVersion = [duplicates.SketchSize]byte{}, duplicates.SketchVersion
-	d.SketchExtension = cbor.ByteString(sketch[copy(d.Sketch[:], sketch):])
+	d.SketchExtension = cbor.ByteString(sketches.Full[copy(d.Sketch[:], sketches.Full):])
+	d.StableSketch, d.HasStableSketch = cbor.ByteString(sketches.Stable), true
 }
 
-// GetSketch returns nil for a site that always counts.
-func (d *CatalogDescription) GetSketch() duplicates.Sketch {
+// GetSketch returns the zero value for a site that always counts.
+func (d *CatalogDescription) GetSketch() duplicates.Sketches {
 	if d.Sketch == [duplicates.SketchSize]byte{} {
-		return nil
+		return duplicates.Sketches{}
 	}
-	return append(d.Sketch[:], d.SketchExtension...)
+	return duplicates.Sketches{Full: append(d.Sketch[:], d.SketchExtension...), Stable: duplicates.Sketch(d.StableSketch)}
 }
 
 // CatalogPart is a piece of an encoded catalog. A site uploads into the lowest slot that it has

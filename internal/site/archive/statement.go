@@ -92,7 +92,8 @@ func describeSends(version *disclosure.Version, asked profile.Profile, id eviden
 	scratch := &disclosure.Scratch{}
 	reply := version.ComputeReply(asked, scratch)
 	version.RenumberReply(&reply)
-	if reply.Packet.ReleaseID != id {
+	current := reply.Packet
+	if current.ReleaseID != id {
 		reply, _ = version.ComputePaidReply(asked, func(other evidence.ReleaseID) bool { return other == id }, scratch)
 	}
 	if reply.State != evidence.Included {
@@ -126,6 +127,11 @@ func describeSends(version *disclosure.Version, asked profile.Profile, id eviden
 		default:
 			sent.Digests = append(sent.Digests, digest)
 		}
+	}
+	// Before network version 5 the bound of an outdated packet covered only further patients, and saved answers have that one.
+	if addedBound := max(disclosure.ComputeAddedBound(&current, &reply.Packet), 1); addedBound < reply.Packet.UnsentBound {
+		reply.Packet.UnsentBound = addedBound
+		sent.Digests = append(sent.Digests, attestation.ComputeDigest(&reply.Packet))
 	}
 	return sent
 }

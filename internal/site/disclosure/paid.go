@@ -10,7 +10,7 @@ import (
 
 // ComputePaidReply returns the newest release that isPaid selects among the earlier states of the packet for p, without
 // blocks or an earlier endpoint, or false if there is none. It has no more patients than that packet, so the catalog bounds it.
-// Unless it is that packet, its UnsentBound is at least 1, and covers the difference from the catalog's bound.
+// Unless it is that packet, its UnsentBound is at least 1, and covers every patient with a course that it lacks.
 // It never has a withdrawn, removed or corrected patient, because it is recomputed from the current courses.
 // Its evidence version is the last one in which it was the profile's packet.
 //
@@ -61,11 +61,33 @@ func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.Releas
 			}
 			v.addExclusions(&packet, query, v.index.GetCancerTypeIndex(p.CancerType), &scratch.layout)
 			if packet.ReleaseID != currentPacket.ReleaseID {
-				packet.UnsentBound = max(evidence.RoundUpToStep(int(currentPacket.PatientCount))-packet.PatientCount, 1)
+				packet.UnsentBound = max(ComputeAddedBound(&currentPacket, &packet)+evidence.RoundUpToStep(countChangedPatients(matched, &current, &candidate)), 1)
 			}
 			packet.EvidenceVersion = max(packet.EvidenceVersion, v.stored.Numbers[v.findLastGeneration(matched, candidate.generation)])
 			return packet, rows
 		}
 	}
 	return evidence.Packet{}, nil
+}
+
+// ComputeAddedBound returns by how many patients the catalog's bound of current exceeds paid.
+func ComputeAddedBound(current, paid *evidence.Packet) int32 {
+	return evidence.RoundUpToStep(int(current.PatientCount)) - paid.PatientCount
+}
+
+// countChangedPatients returns the patients of the paid decision on matched for whom the current one releases other rows.
+func countChangedPatients(matched []cohort.Row, current, paid *decision) (changedCount int) {
+	var isInPaid, isChanged bool
+	for index := range matched {
+		row := &matched[index]
+		isInPaid, isChanged = isInPaid || paid.isReleased(row), isChanged || paid.isReleased(row) != current.isReleased(row)
+		if index+1 < len(matched) && matched[index+1].Patient == row.Patient {
+			continue
+		}
+		if isInPaid && isChanged {
+			changedCount++
+		}
+		isInPaid, isChanged = false, false
+	}
+	return changedCount
 }

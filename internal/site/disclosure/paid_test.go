@@ -56,3 +56,21 @@ func TestPaidReplyHasOnlyUnchangedPatients(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsentBoundCoversLaterCoursesOfCountedPatients(t *testing.T) {
+	t.Parallel()
+	asked, courses := parseKey(t, "COAD|APC||"), parseCourses(repeatCourse("p", 20, "COAD - APC")...)
+	first := buildVersion(t, nil, courses)
+	paid, _ := first.Release(asked)
+	for _, test := range []struct{ changedCount, addedCount int }{{3, 0}, {10, 0}, {20, 0}, {9, 4}} {
+		extended := slices.Concat(courses, parseCourses(repeatCourse("q", test.addedCount, "COAD - APC")...))
+		for _, course := range courses[:test.changedCount] {
+			course.Line, course.Therapy = 2, "taxane"
+			extended = append(extended, course)
+		}
+		reply, _ := buildVersion(t, first, extended).ComputePaidReply(asked, func(id evidence.ReleaseID) bool { return id == paid.ReleaseID }, &Scratch{})
+		if lackingCount := int32(test.changedCount + test.addedCount); reply.Packet.UnsentBound < lackingCount || reply.Packet.UnsentBound > lackingCount+3 {
+			t.Errorf("%+v: the unsent bound is %d, expected %d rounded up", test, reply.Packet.UnsentBound, lackingCount)
+		}
+	}
+}

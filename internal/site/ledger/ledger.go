@@ -49,7 +49,7 @@ const (
 	OverBudget
 	// OverShare means that the cost exceeds what remains of the requester's share.
 	OverShare
-	// Resumed means that a hold has ended and nothing was charged. The caller selects the packet again.
+	// Resumed means that nothing was charged, because a hold has ended or other charges have reached Charge.LimitPercent. The caller selects the packet again.
 	Resumed
 	// Deferred means that nothing was charged, because too many charges wait or the site is reading its budget from the store again.
 	Deferred
@@ -61,6 +61,8 @@ type Charge struct {
 	audit.Release
 	// IsLimited subjects the requester to Limits.RequesterPoints.
 	IsLimited bool
+	// LimitPercent is 0, or the share of Limits.SitePoints within which the caller chose to pay.
+	LimitPercent uint64
 	// Done is called exactly once, with no lock held, and must not block. The ledger
 	// does not use the Charge afterwards.
 	Done func(Outcome)
@@ -237,6 +239,8 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		charge.outcome = Replayed
 	case !isPaid && cost > 0 && l.spent+cost > l.limits.SitePoints:
 		charge.outcome = OverBudget
+	case !isPaid && cost > 0 && charge.LimitPercent > 0 && l.spent+cost > ComputeShare(l.limits.SitePoints, charge.LimitPercent):
+		charge.outcome = Resumed
 	case requesterTotal > l.limits.RequesterPoints:
 		charge.outcome = OverShare
 	case l.diskErr != nil:

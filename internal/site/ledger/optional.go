@@ -9,12 +9,25 @@ const OptionalTimeout = 400 * time.Millisecond
 // They may raise the spending of the site and of the requester to limitPercent of its limit.
 // Charge.Done is called only if they are admitted. If they are blocked, the owner calls RetryBlocked after OptionalTimeout.
 func (l *Ledger) SubmitOptional(packetID [16]byte, charges []*Charge, limitPercent uint64) (isAdmitted, isBlocked bool) {
+	return l.submitSection(packetID, charges, OptionalTimeout, func() bool {
+		return l.canRecordNow(charges) && l.canAfford(charges, limitPercent, limitPercent)
+	})
+}
+
+// SubmitNeeded is SubmitOptional for a section that the query needs like the packet itself. Its charges
+// may use the requester's whole share, and wait for the store as those of Submit do.
+func (l *Ledger) SubmitNeeded(packetID [16]byte, charges []*Charge, limitPercent uint64) (isAdmitted, isBlocked bool) {
+	return l.submitSection(packetID, charges, maxBlockWait, func() bool { return l.canAfford(charges, limitPercent, 100) })
+}
+
+// submitSection calls canAdmit under the mutex.
+func (l *Ledger) submitSection(packetID [16]byte, charges []*Charge, blockTimeout time.Duration, canAdmit func() bool) (isAdmitted, isBlocked bool) {
 	var decided []*Charge
 	l.mutex.Lock()
-	isAdmitted = l.isPaid(packetID) && l.canRecordNow(len(charges)) && l.canAfford(charges, limitPercent)
+	isAdmitted = l.isPaid(packetID) && canAdmit()
 	previousCount := len(l.blocked)
 	for _, charge := range charges {
-		charge.blockTimeout = OptionalTimeout
+		charge.blockTimeout = blockTimeout
 		if isAdmitted && l.admit(charge) {
 			decided = append(decided, charge)
 		}
@@ -34,25 +47,26 @@ func (l *Ledger) isPaid(releaseID [16]byte) bool {
 }
 
 // canRecordNow leaves half of maxPendingCount to the charges of Submit.
-func (l *Ledger) canRecordNow(chargeCount int) bool {
+func (l *Ledger) canRecordNow(charges []*Charge) bool {
 	isHealthy := l.stateErr == nil && l.diskErr == nil
-	return isHealthy && !l.isHeld && l.pendingCount+chargeCount <= maxPendingCount/2
+	wouldWait := l.isHeld || l.isInDoubt && l.sumUnpaidCosts(charges) > 0
+	return isHealthy && !wouldWait && l.pendingCount+len(charges) <= maxPendingCount/2
 }
 
 // canAfford counts the blocked charges as spent, also against the requester.
-func (l *Ledger) canAfford(charges []*Charge, limitPercent uint64) bool {
+func (l *Ledger) canAfford(charges []*Charge, sitePercent, requesterPercent uint64) bool {
 	cost := l.sumUnpaidCosts(charges)
 	if cost == 0 {
 		return true
 	}
 	cost += l.sumUnpaidCosts(l.blocked)
-	if l.isInDoubt || l.spent+cost > ComputeShare(l.limits.SitePoints, limitPercent) {
+	if l.spent+cost > ComputeShare(l.limits.SitePoints, sitePercent) {
 		return false
 	}
 	if !charges[0].IsLimited {
 		return true
 	}
-	return l.history.requesterPoints[l.history.resolveRequester(charges[0].Requester)]+cost <= ComputeShare(l.limits.RequesterPoints, limitPercent)
+	return l.history.requesterPoints[l.history.resolveRequester(charges[0].Requester)]+cost <= ComputeShare(l.limits.RequesterPoints, requesterPercent)
 }
 
 func (l *Ledger) sumUnpaidCosts(charges []*Charge) (cost uint64) {

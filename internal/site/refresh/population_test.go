@@ -8,6 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -50,12 +52,12 @@ func TestPopulationHasOnlyPlantedDuplicates(t *testing.T) {
 			}
 			pair := []duplicates.Sketch{computeSketch(courses), computeSketch(nextCourses)}
 			copyDistances[omittedPercent] = append(copyDistances[omittedPercent], duplicates.ComputeDistance(pair[0], pair[1]))
-			if duplicates.ListDuplicates(pair, nil) == nil {
+			if listDuplicates(pair) == nil {
 				t.Errorf("%s: copies that each omit %d%% are not grouped", site.Name, omittedPercent)
 			}
 		}
 	}
-	if groups := duplicates.ListDuplicates(sketches, nil); len(groups) > 0 || len(sketches) < 2 {
+	if groups := listDuplicates(sketches); len(groups) > 0 || len(sketches) < 2 {
 		t.Fatalf("%d independent sites form the groups %v", len(sketches), groups)
 	}
 	var distances []int
@@ -98,6 +100,33 @@ func TestOnlyEqualRecordsAreExactCopies(t *testing.T) {
 	for name, other := range map[string][]cohort.Course{"other ids": editCourses(courses, replaceID), "one other variant": edited, "one course less": courses[1:]} {
 		if actual := duplicates.AreExactCopies(sketch, ComputeSketch(testKey, groupPatients(other))); actual != (name == "other ids") {
 			t.Errorf("%s: AreExactCopies = %v", name, actual)
+		}
+	}
+}
+
+func listDuplicates(fullSketches []duplicates.Sketch) [][]int {
+	sketches := make([]duplicates.Sketches, len(fullSketches))
+	for index, sketch := range fullSketches {
+		sketches[index].Full = sketch
+	}
+	return duplicates.ListDuplicates(sketches, nil)
+}
+
+func TestSameExportIsADuplicateUnderOtherImportRules(t *testing.T) {
+	site := slices.MaxFunc(listSyntheticSites(*siteCount, *maxCaseCount), func(a, b synth.Site) int { return a.CaseCount - b.CaseCount })
+	importCourses := func(cancerType string, survival cohort.Outcome) duplicates.Sketches {
+		courses := site.ListCourses(0)
+		for index := range courses {
+			courses[index].CancerType, courses[index].Outcomes[profile.EndpointAlive.Index()] = cancerType, survival
+		}
+		return ComputeSketches(testKey, groupPatients(courses), vocabulary.BuiltinVocabulary())
+	}
+	current := importCourses("GB", cohort.OutcomeUnknown)
+	for name, other := range map[string]duplicates.Sketches{
+		"a retired code": importCourses("GBM", cohort.OutcomeUnknown), "derived outcomes": importCourses("GB", cohort.OutcomeSuccess),
+	} {
+		if listDuplicates([]duplicates.Sketch{current.Full, other.Full}) != nil || duplicates.ListDuplicates([]duplicates.Sketches{current, other}, nil) == nil {
+			t.Errorf("%s: expected only the stable sketches to show the copy", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package refresh
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -8,6 +9,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -102,4 +106,34 @@ func ComputeSketch(catalogKey []byte, patients Patients) duplicates.Sketch {
 		contentHashes = append(contentHashes, hashContent(courses))
 	}
 	return duplicates.AppendDigest(duplicates.ComputeSketch(catalogKey, records), catalogKey, contentHashes)
+}
+
+// ComputeSketches adds to ComputeSketch the sketch of the records with their current cancer types under networkVocabulary, and with only
+// their responses. The other outcomes follow from dates, by rules that differ between releases.
+func ComputeSketches(catalogKey []byte, patients Patients, networkVocabulary *vocabulary.Vocabulary) duplicates.Sketches {
+	sketches := duplicates.Sketches{Full: ComputeSketch(catalogKey, patients)}
+	if sketches.Full == nil {
+		return sketches
+	}
+	var records []duplicates.Record
+	var stableCourses []cohort.Course
+	currentCodes, isChanged, responseIndex := map[string]string{}, false, profile.EndpointResponse.Index()
+	for _, courses := range patients {
+		stableCourses = append(stableCourses[:0], courses...)
+		for index := range stableCourses {
+			course, storedCode := &stableCourses[index], courses[index].CancerType
+			if currentCodes[storedCode] == "" {
+				code, _ := notation.NormalizeStoredCode(networkVocabulary, storedCode) // A code without a successor stays.
+				currentCodes[storedCode] = cmp.Or(code, storedCode)
+			}
+			course.CancerType, course.Outcomes = currentCodes[storedCode], cohort.Outcomes{}
+			course.Outcomes[responseIndex] = courses[index].Outcomes[responseIndex]
+			isChanged = isChanged || course.CancerType != storedCode || course.Outcomes != courses[index].Outcomes
+		}
+		records = append(records, duplicates.Record{Hash: hashRecord(stableCourses), StratumHash: hashStratum(stableCourses)})
+	}
+	if isChanged {
+		sketches.Stable = duplicates.ComputeSketch(catalogKey, records)
+	}
+	return sketches
 }

@@ -17,21 +17,21 @@ import (
 )
 
 // BuildCatalog returns what the site registers with a version that it can serve. catalogKey may be nil.
-func (v *Store) BuildCatalog(version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketch, error) {
+func (v *Store) BuildCatalog(version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
 	sketch, err := v.ComputeSketch(version, catalogKey)
 	if err != nil {
-		return nil, nil, err
+		return nil, sketch, err
 	}
 	return version.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), sketch, nil
 }
 
-// ComputeSketch returns the sketch of BuildCatalog alone.
-func (v *Store) ComputeSketch(version *disclosure.Version, catalogKey []byte) (duplicates.Sketch, error) {
+// ComputeSketch returns the sketches of BuildCatalog alone.
+func (v *Store) ComputeSketch(version *disclosure.Version, catalogKey []byte) (duplicates.Sketches, error) {
 	patients, err := version.ListPatients(v.definition)
 	if err != nil {
-		return nil, err
+		return duplicates.Sketches{}, err
 	}
-	return refresh.ComputeSketch(catalogKey, patients), nil
+	return refresh.ComputeSketches(catalogKey, patients, v.definition.Vocabulary), nil
 }
 
 // CoarseCatalog is the part of a catalog that coordinators can read without its key.

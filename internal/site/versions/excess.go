@@ -15,7 +15,8 @@ func (v *Store) ComputeBoundExcess(loaded *Loaded, registered *wire.Registration
 	excess := 0
 	for _, version := range [...]*disclosure.Version{loaded.Version, loaded.Paired} {
 		if version != nil {
-			excess = max(excess, findMaxExcess(version, v.rebuildBounds(registered, version.DefinitionDigest(), catalogKey), catalogKey))
+			bounds := v.rebuildBounds(registered, version.DefinitionDigest(), catalogKey)
+			excess = max(excess, findMaxExcess(version, bounds, catalogKey), findMaxCoarseExcess(version, bounds))
 		}
 	}
 	if excess == 0 {
@@ -38,6 +39,17 @@ func (v *Store) rebuildBounds(registered *wire.Registration, digest string, cata
 		return &evidence.Bounds{}
 	}
 	return version.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount)
+}
+
+// findMaxCoarseExcess returns the most by which a count of the coarse catalog of version exceeds its bound. That
+// covers the packets under another therapy list or level, which the version does not have.
+func findMaxCoarseExcess(version *disclosure.Version, bounds *evidence.Bounds) int {
+	patientCounts, total := version.CountCatalogPatients()
+	excess := total - int(bounds.Total)
+	for key, patientCount := range patientCounts {
+		excess = max(excess, patientCount-int(bounds.Coarse.LookUp(key.NewProbe())))
+	}
+	return excess
 }
 
 // findMaxExcess returns the most by which a packet of version exceeds its bound.

@@ -37,6 +37,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	if random.IntN(3) == 0 {
 		withholdPackets(random, inputs.Sites)
 		markOutdatedPackets(inputs.Sites)
+		if inputs.MethodVersion >= answer.MethodVersion5 {
+			markUnpaidSections(inputs.Sites)
+		}
 	}
 	guidance := suggestion.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
@@ -148,6 +151,15 @@ func markOutdatedPackets(sites []evidence.SiteResult) {
 	for _, packet := range evidence.ListPackets(sites) {
 		if packet.ReleaseID[0]%16 == 0 {
 			packet.UnsentBound = 1 + int32(packet.ReleaseID[1]%24)
+		}
+	}
+}
+
+// markUnpaidSections states, in about one packet in 24, that it has not paid for some of the sections that it lacks.
+func markUnpaidSections(sites []evidence.SiteResult) {
+	for _, packet := range evidence.ListPackets(sites) {
+		if packet.ReleaseID[2]%24 == 0 {
+			packet.UnpaidSections = evidence.SectionSet(packet.ReleaseID[3]) & evidence.AllSections &^ packet.GetSections()
 		}
 	}
 }

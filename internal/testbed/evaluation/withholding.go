@@ -110,19 +110,20 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 			g.SetMissing(index, evidence.ReasonOffline)
 		}
 	}
-	result := withholdingGather{inputs: inputs}
+	var result withholdingGather
 	for isFirstRound := true; ; isFirstRound = false {
 		decision, closedBy := g.TryClose(false)
 		result.isWaiting, result.canOmitStragglers = closedBy == "", isFirstRound && g.CanOmitStragglers(decision, closedBy)
-		revision := g.ReviseWithheld(decision)
-		if revision.IsEmpty() {
+		requestIndexes, nextDemand := g.ReviseWithheld()
+		if len(requestIndexes) == 0 {
 			result.decision, _ = g.TryClose(true)
+			result.inputs = g.GetDecidedInputs()
 			return result
 		}
-		for _, index := range revision.RequestIndexes {
-			askSite(index, revision.Demand)
+		for _, index := range requestIndexes {
+			askSite(index, nextDemand)
 		}
-		result.hasSecondRound = result.hasSecondRound || len(revision.RequestIndexes) > 0
+		result.hasSecondRound = true
 	}
 }
 
