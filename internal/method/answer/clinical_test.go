@@ -75,9 +75,19 @@ func TestBothMethodsApplyPredictorsAndTheOrderOfUse(t *testing.T) {
 		runClinicalCases(t, methodVersion, []clinicalCase{
 			{egfrTherapy, 20, "READ", "", "NRAS Q61K", "", "platinum", "It is not for tumors with NRAS:Q61K."},
 			{egfrTherapy, 20, "READ", "", "RAS wildtype", "", "egfr_inhibitor", ""},
-			{alkTherapy, 20, "LUAD", "ALK fusion", "", "brigatinib", "alk_inhibitor", "only lorlatinib can follow brigatinib"},
 			{alkTherapy, 0, "LUAD", "ALK fusion", "", "brigatinib", "", ""},
 			{alkTherapy, 20, "LUAD", "ALK fusion", "", "lorlatinib", "platinum", `"reason":"failed"`},
+		})
+	}
+}
+
+func TestClassIsNotSuggestedOnTheCoursesOfABarredDrug(t *testing.T) {
+	for _, methodVersion := range []int{answer.MethodVersion4, answer.MethodVersion5} {
+		runClinicalCases(t, methodVersion, []clinicalCase{
+			{alkTherapy, 20, "LUAD", "ALK fusion", "", "brigatinib", "", "alk_inhibitor leads, but its results include brigatinib"},
+			{alkTherapy, 20, "LUAD", "ALK fusion", "", "brigatinib", "", "only lorlatinib can follow brigatinib"},
+			{alkTherapy, 20, "LUAD", "ROS1 fusion", "ROS1 G2032R", "", "", "ROS1:G2032R is a known cause"},
+			{egfrTherapy, 20, "LUAD", "EGFR T790M", "", "erlotinib", "egfr_inhibitor", "can follow erlotinib"},
 		})
 	}
 }
@@ -141,7 +151,6 @@ func TestAlternativeTargetFollowsFailureAndResistance(t *testing.T) {
 		{alkTherapy, 20, "LUAD", "MET exon 14 skipping", "", "capmatinib", "platinum", `"reason":"failed"`},
 		{alkTherapy, 20, "LUAD", "ROS1 fusion", "", "capmatinib", "alk_inhibitor", "only ceritinib or lorlatinib is for ROS1:fusion."},
 		{alkTherapy, 20, "LUAD", "ALK fusion", "MET amplification", "capmatinib", "alk_inhibitor", ""},
-		{alkTherapy, 20, "LUAD", "ROS1 fusion", "ROS1 G2032R", "", "alk_inhibitor", "ROS1:G2032R is a known cause"},
 		{alkTherapy, 20, "LUAD", "MET exon 14 skipping", "MET D1228N", "", "alk_inhibitor", "MET:D1228N is a known cause"},
 		{brafTherapy, 20, "SKCM", "NRAS Q61R", "BRAF D594G", "", "braf_mek_inhibitor", "!known cause"},
 		{brafTherapy, 20, "SKCM", "BRAF V600E", "NRAS Q61R", "", "braf_mek_inhibitor", "NRAS:Q61R is a known cause"},

@@ -29,7 +29,7 @@ func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) d
 func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) suggestion.Guidance {
 	names := listTherapyNames(inputs.Therapies)
 	return suggestion.Guidance{
-		RulesVersion: eligibility.RulesVersion, NotMatched: inputs.Profile.ListNotMatched(),
+		RulesVersion: eligibility.FormatRulesVersion(inputs.Therapies), NotMatched: inputs.Profile.ListNotMatched(),
 		IsSingleStratum: inputs.IsSingleStratum, PatientBlock: inputs.PatientBlock,
 		Assessments: convertItems(assessments, func(a eligibility.Assessment) suggestion.Assessment {
 			return suggestion.Assessment{

@@ -59,7 +59,7 @@ func (r *answerRows) equal(other *answerRows) bool {
 }
 
 // findWarnings keeps rows, which the caller must not modify afterwards.
-func (c *RuleCache) findWarnings(inputs *Inputs, rows answerRows) []profile.Warning {
+func (c *RuleCache) findWarnings(inputs *Inputs, assessments []eligibility.Assessment, rows answerRows) []profile.Warning {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.selectInputs(inputs)
@@ -71,5 +71,5 @@ func (c *RuleCache) findWarnings(inputs *Inputs, rows answerRows) []profile.Warn
 			c.warnings = append(c.warnings, eligibility.FindEscalationWarnings(inputs.Profile, inputs.Therapies, rows.shownNames)...)
 		}
 	}
-	return slices.Clone(c.warnings)
+	return append(slices.Clone(c.warnings), eligibility.ListCautions(inputs.Therapies, assessments, rows.leaderNames)...)
 }

@@ -54,7 +54,11 @@ func (d *Definition) ListBroaderProfiles(p profile.Profile) []profile.Profile {
 		generalizeBiomarker(index)
 	}
 	if lineage := d.Vocabulary.Lineage(p.CancerType); len(lineage) > 1 {
-		addProfile(func(c *profile.Profile) { widenCancerType(c, lineage[1]) })
+		parent := lineage[1]
+		if eligibility.IsPrecursor(parent) {
+			parent = lineage[len(lineage)-1]
+		}
+		addProfile(func(c *profile.Profile) { widenCancerType(c, parent) })
 	}
 	for index := range p.Biomarkers {
 		replaceBiomarker(index)

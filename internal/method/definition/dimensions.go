@@ -73,8 +73,8 @@ func (d *Definition) ProposeAfter(p profile.Profile, priorTherapies []string) st
 		return ""
 	}
 	for _, text := range slices.Backward(priorTherapies) {
-		for _, phase := range slices.Backward(drug.SplitPhases(text)) {
-			if drugs := d.listAnticancerDrugs(phase); len(drugs) > 0 {
+		for _, phaseText := range slices.Backward(drug.SplitPhases(text)) {
+			if drugs := d.listAnticancerDrugs(phaseText); len(drugs) > 0 && (phase{text: phaseText}).getPrefix() == "" {
 				return cmp.Or(eligibility.FindDefiningDrug(p, drugs, d.Therapies).AppendAfterValues(nil)...)
 			}
 		}
@@ -103,6 +103,7 @@ func (d *Definition) relaxDimension(dimension profile.Dimension) func(*profile.P
 // replaceAfter makes after a prior therapy of p, and matches the line whose place it had taken.
 func (d *Definition) replaceAfter(p *profile.Profile, after string) {
 	names, _ := d.ParsePriorTherapy(after) // a canonical value is valid
+	names = append(names, eligibility.ListSalvageNames(*p, d.Therapies, drug.FindListedDrugs(after))...)
 	p.PriorTherapies = slices.Compact(slices.Sorted(slices.Values(append(names, p.PriorTherapies...))))
 	for _, line := range profile.Dimensions[profile.DimensionLine].Values {
 		if index := slices.Index(p.Qualifiers, profile.DimensionLine.FormatQualifier(line)); index >= 0 {

@@ -2,6 +2,8 @@ package definition
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 
@@ -38,6 +40,10 @@ func Parse(files Files, paths Paths, defaultEndpoint profile.Endpoint) (*Definit
 			return nil, fmt.Errorf("therapies_file %q: %w", paths[0], err)
 		}
 	}
+	digest := computeRulesDigest(files)
+	for index := range therapies {
+		therapies[index].FilesDigest = digest
+	}
 	parsed := NewDefinition(therapies, terms, defaultEndpoint)
 	parsed.Files = files
 	if files[RegimensIndex] != nil {
@@ -46,4 +52,14 @@ func Parse(files Files, paths Paths, defaultEndpoint profile.Endpoint) (*Definit
 		}
 	}
 	return parsed, nil
+}
+
+// computeRulesDigest returns 16 hexadecimal digits for the therapies, OncoTree and regimens files, or "" if all three are built in.
+func computeRulesDigest(files Files) string {
+	therapies, tree, regimens := files[0], files[1], files[RegimensIndex]
+	if therapies == nil && tree == nil && regimens == nil {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %s%s%s", len(therapies), len(tree), therapies, tree, regimens))
+	return hex.EncodeToString(digest[:8])
 }

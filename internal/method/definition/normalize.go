@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -37,24 +36,9 @@ func (d *Definition) NormalizeReport(input profile.Profile, isKnownGene func(str
 	if err != nil {
 		return profile.Profile{}, err
 	}
-	var names []string
-	for index, text := range input.PriorTherapies[:min(len(input.PriorTherapies), eligibility.MaxTherapyCount)] {
-		textNames, err := d.ParsePriorTherapy(text)
-		if acronym := d.FindAmbiguousAcronym(text, canonical.CancerType); acronym != "" {
-			err = profile.NewFieldError("prior_therapies", nil, "%s has several meanings in this cancer type; give the names of the drugs", strings.ToUpper(acronym))
-		}
-		if err != nil {
-			err.Field = fmt.Sprintf("prior_therapies[%d]", index)
-			return profile.Profile{}, err
-		}
-		names = append(names, textNames...)
+	if canonical.PriorTherapies, err = d.normalizePriorTherapies(input, canonical); err != nil {
+		return profile.Profile{}, err
 	}
-	// Sites match "ADT" as its whole class, of which only a part has failed.
-	if canonical.After != "" && eligibility.FindSubclass(input.After) != "" {
-		names = append(names, eligibility.FindSubclass(input.After))
-	}
-	slices.Sort(names)
-	canonical.PriorTherapies = slices.Compact(names)
 	if count := max(len(input.PriorTherapies), len(canonical.PriorTherapies)); count > eligibility.MaxTherapyCount {
 		return profile.Profile{}, profile.NewFieldError("prior_therapies", nil, "%d therapies given; the limit is %d", count, eligibility.MaxTherapyCount)
 	}
@@ -71,49 +55,10 @@ func (d *Definition) omitIndifferentDrugs(p profile.Profile) profile.Profile {
 		return d.findTherapy(name) == "" && isDrugOfAny(name, p.PriorTherapies)
 	})
 	hasDrugs := len(brief.PriorTherapies) < len(p.PriorTherapies)
-	if hasDrugs && slices.Equal(eligibility.AssessTherapies(brief, d.Therapies), eligibility.AssessTherapies(p, d.Therapies)) {
+	if hasDrugs && eligibility.AreAssessedAlike(brief, p, d.Therapies) {
 		return brief
 	}
 	return p
-}
-
-// ParsePriorTherapy returns the network therapies of a therapy, drug or regimen, and the generic name of each of its
-// anticancer drugs, because the order of use depends on the drug. The result can have repetitions.
-func (d *Definition) ParsePriorTherapy(text string) ([]string, *profile.FieldError) {
-	text = sequenceWordPattern.ReplaceAllString(text, "")
-	if name := d.findTherapy(text); name != "" && (name == text || !drug.HasDividedName(text)) {
-		return []string{name}, nil
-	}
-	drugs := resolveDrugs(text)
-	if drugs == nil {
-		drugs = d.completeAbbreviation(text)
-	}
-	if drugs == nil {
-		return nil, d.newPriorTherapyError(text)
-	}
-	names := d.listTherapiesOfDrugs(drugs)
-	for _, item := range drug.SplitRegimen(strings.Join(drug.SplitPhases(text), "+")) {
-		if subclass := eligibility.FindSubclass(item); subclass != "" {
-			names = append(names, subclass)
-		}
-	}
-	return names, nil
-}
-
-func (d *Definition) listTherapiesOfDrugs(drugs []drug.Drug) (names []string) {
-	for _, given := range drugs {
-		count := len(names)
-		for _, therapy := range d.Therapies {
-			if given.BelongsTo(therapy.GetOriginalName()) {
-				names = append(names, therapy.Name)
-			}
-		}
-		isNamed := len(names) > count && (given.IsUnspecified() || d.findTherapy(given.Name) != "")
-		if !isNamed && (!given.IsSupportive() || len(drugs) == 1) {
-			names = append(names, given.Name)
-		}
-	}
-	return names
 }
 
 func (d *Definition) normalizeTumor(input profile.Profile, isKnownGene func(string) bool) (profile.Profile, error) {

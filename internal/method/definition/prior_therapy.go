@@ -1,6 +1,7 @@
 package definition
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -8,11 +9,158 @@ import (
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // sequenceWordPattern matches the word that joins an item to the earlier ones of a list, as in "crizotinib, then alectinib".
 var sequenceWordPattern = lazyregexp.New(`(?i)^\s*(?:and )?(?:then|followed by) `)
+
+// The words of a prior therapy that say when it was given. The drug dictionary skips them like a dose.
+var (
+	neoadjuvantPattern = lazyregexp.New(`(?i)\b(?:neo[- ]?adjuvant|(?:pre|peri)-?operative)\b`)
+	adjuvantPattern    = lazyregexp.New(`(?i)\b(?:adjuvant|post-?operative)\b`)
+)
+
+// phase is the drugs of a prior therapy that were given together.
+type phase struct {
+	text  string
+	drugs []drug.Drug
+}
+
+// getPrefix returns the prefix of the canonical names of a phase around an operation, and otherwise "".
+func (p phase) getPrefix() string {
+	switch {
+	case neoadjuvantPattern.MatchString(p.text):
+		return eligibility.NeoadjuvantPrefix
+	case adjuvantPattern.MatchString(p.text):
+		return eligibility.AdjuvantPrefix
+	}
+	return ""
+}
+
+// listSubclasses returns the canonical names of the parts of classes that the phase names, by class.
+func (p phase) listSubclasses() map[string][]string {
+	namesByClass := map[string][]string{}
+	for _, item := range drug.SplitRegimen(p.text) {
+		if name, class := eligibility.FindSubclass(item); name != "" {
+			namesByClass[class] = append(namesByClass[class], name)
+		}
+	}
+	return namesByClass
+}
+
+// normalizePriorTherapies returns the sorted canonical names of input.PriorTherapies. canonical holds the other fields of input.
+func (d *Definition) normalizePriorTherapies(input, canonical profile.Profile) (names []string, _ error) {
+	var failedPhases []phase
+	for index, text := range input.PriorTherapies[:min(len(input.PriorTherapies), eligibility.MaxTherapyCount)] {
+		textNames, phases, err := d.parsePriorTherapy(text)
+		if acronym := d.FindAmbiguousAcronym(text, canonical.CancerType); acronym != "" {
+			err = profile.NewFieldError("prior_therapies", nil, "%s has several meanings in this cancer type; give the names of the drugs", strings.ToUpper(acronym))
+		}
+		if err != nil {
+			err.Field = fmt.Sprintf("prior_therapies[%d]", index)
+			return nil, err
+		}
+		names = append(names, textNames...)
+		failedPhases = append(failedPhases, slices.DeleteFunc(phases, func(p phase) bool { return p.getPrefix() != "" })...)
+	}
+	// Sites match "ADT" as its whole class, of which only a part has failed.
+	if subclass, _ := eligibility.FindSubclass(input.After); subclass != "" && canonical.After != "" {
+		names = append(names, subclass)
+	}
+	names = slices.Concat(names, listUnnamedDrugs(failedPhases), d.listSalvageNames(canonical, failedPhases))
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// listUnnamedDrugs returns a name for each class that one of phases states beside a drug of that class. The canonical name of the class would be read as that drug.
+func listUnnamedDrugs(phases []phase) (names []string) {
+	for _, p := range phases {
+		for _, class := range p.drugs {
+			if !class.IsUnspecified() || p.text == class.Name || !eligibility.HasOrderOfUse(class) || p.listSubclasses()[class.Class] != nil {
+				continue
+			}
+			namesPart := func(other phase) bool {
+				isMember := func(d drug.Drug) bool { return d.Class == class.Class && d != class }
+				return other.text != p.text && (slices.ContainsFunc(other.drugs, isMember) || other.listSubclasses()[class.Class] != nil)
+			}
+			if slices.ContainsFunc(phases, namesPart) {
+				names = append(names, class.Name+eligibility.UnnamedDrugSuffix)
+			}
+		}
+	}
+	return names
+}
+
+// listSalvageNames is eligibility.ListSalvageNames for each of phases. A lone name can be an item of a combination, unless another phase has its drug too.
+func (d *Definition) listSalvageNames(canonical profile.Profile, phases []phase) (names []string) {
+	for index, p := range phases {
+		listed := drug.FindListedDrugs(p.text)
+		hasSameDrug := func(other phase) bool { return slices.Contains(other.drugs, listed[0]) }
+		if len(listed) != 1 || slices.ContainsFunc(phases[:index], hasSameDrug) || slices.ContainsFunc(phases[index+1:], hasSameDrug) {
+			names = append(names, eligibility.ListSalvageNames(canonical, d.Therapies, p.drugs)...)
+		}
+	}
+	return names
+}
+
+// ParsePriorTherapy returns the network therapies of a therapy, drug or regimen, and the generic name of each of its
+// anticancer drugs, because the order of use depends on the drug. The result can have repetitions.
+func (d *Definition) ParsePriorTherapy(text string) ([]string, *profile.FieldError) {
+	names, _, err := d.parsePriorTherapy(text)
+	return names, err
+}
+
+func (d *Definition) parsePriorTherapy(text string) (names []string, phases []phase, _ *profile.FieldError) {
+	text = sequenceWordPattern.ReplaceAllString(text, "")
+	if name := d.findTherapy(text); name != "" && (name == text || !drug.HasDividedName(text)) {
+		return []string{name}, []phase{{text, drug.FindListedDrugs(text)}}, nil
+	}
+	drugs := resolveDrugs(text)
+	if texts := drug.SplitPhases(text); drugs != nil && len(texts) > 1 {
+		for _, phaseText := range texts {
+			phases = append(phases, phase{strings.TrimSpace(phaseText), resolveDrugs(phaseText)})
+		}
+	} else {
+		if drugs == nil {
+			drugs = d.completeAbbreviation(text)
+		}
+		if drugs == nil {
+			return nil, nil, d.newPriorTherapyError(text)
+		}
+		phases = []phase{{text, drugs}}
+	}
+	for _, p := range phases {
+		names = append(names, d.listPhaseNames(p, len(drugs) == 1)...)
+	}
+	return names, phases, nil
+}
+
+// listPhaseNames omits a supportive drug unless isOnlyDrug is set. A drug with a prefix has not failed, so its therapy is not listed.
+func (d *Definition) listPhaseNames(p phase, isOnlyDrug bool) (names []string) {
+	prefix, subclassesByClass := p.getPrefix(), p.listSubclasses()
+	for _, given := range p.drugs {
+		var ownNames, therapyNames []string
+		if given.IsUnspecified() {
+			ownNames = subclassesByClass[given.Class]
+		}
+		for _, therapy := range d.Therapies {
+			if prefix == "" && given.BelongsTo(therapy.GetOriginalName()) {
+				therapyNames = append(therapyNames, therapy.Name)
+			}
+		}
+		isNamed := therapyNames != nil && (given.IsUnspecified() || d.findTherapy(given.Name) != "") || prefix != "" && ownNames != nil
+		if !isNamed && (!given.IsSupportive() || isOnlyDrug) {
+			ownNames = append(ownNames, given.Name)
+		}
+		names = append(names, therapyNames...)
+		for _, name := range ownNames {
+			names = append(names, prefix+name)
+		}
+	}
+	return names
+}
 
 // newPriorTherapyError says why drug.ResolveRegimen refuses text.
 func (d *Definition) newPriorTherapyError(text string) *profile.FieldError {

@@ -9,8 +9,9 @@ import (
 
 // The ranks of findings, in the order in which they are matched.
 const (
-	rankPreferredTarget = iota - 2 // sites count the courses for it only if it is matched
+	rankPreferredTarget = iota - 3 // sites count the courses for it only if it is matched
 	rankPreferred
+	rankSpecific
 	rankTarget
 	rankDriver
 	rankPredictiveMarker
@@ -77,6 +78,11 @@ func (d *Definition) sortFindings(cancerType string, findings []profile.Biomarke
 			ranks[b] = rankPreferredTarget
 		case relevance.IsPreferred:
 			ranks[b] = rankPreferred
+		case relevance.IsRequiredResult && !b.IsAlteration(),
+			(rank <= rankDriver || relevance.IsSelecting) && eligibility.IsNamedInCancerType(cancerType, b, d.Therapies):
+			ranks[b] = rankSpecific
+		case rank <= rankDriver && eligibility.IsUnnamedChange(b):
+			ranks[b] = rankPredictiveMarker
 		case relevance.IsSelecting:
 			ranks[b] = rankTarget
 		case relevance.IsNegativePredictor, relevance.IsRequiredResult, relevance.IsSubtype:

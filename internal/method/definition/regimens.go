@@ -27,6 +27,12 @@ func (d *Definition) OmitsClass(cancerType, class string) bool {
 	return len(list.CancerTypes) > 0 && !list.HasClass(class)
 }
 
+// ListRegimens implements eligibility.RegimenLists.
+func (d *Definition) ListRegimens(cancerType string) []eligibility.Therapy {
+	list := d.FindRegimenList(cancerType)
+	return list.Rows[:list.GetOtherIndex()]
+}
+
 // bindRegimenLists lets the clinical rules of d.Therapies read the lists of d, and returns d.
 func (d *Definition) bindRegimenLists() *Definition {
 	for index := range d.Therapies {
@@ -51,6 +57,7 @@ func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
 	rows := slices.Clone(d.ListRows(p))
 	for index := range rows {
 		rows[index].Vocabulary, rows[index].NetworkTherapies, rows[index].RegimenLists = d.Vocabulary, d.Therapies, d
+		rows[index].FilesDigest = d.Therapies[0].FilesDigest
 	}
 	return rows
 }

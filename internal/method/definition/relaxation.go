@@ -12,7 +12,7 @@ import (
 // are ordered by the mean change in rates that each caused in real data; see journal/tumor-board.md.
 var RelaxationNames = [...]string{
 	RelaxationNoPassenger, relaxationOnlyECOG, "any_ecog", RelaxationNoTestResult, "parent_type", "variant_class", "any_history",
-	"one_finding", relaxationOtherTest, "no_finding", "any_line", "any_stage",
+	relaxationOneFinding, relaxationOtherFinding, relaxationOtherTest, "no_finding", "any_line", "any_stage",
 }
 
 const (
@@ -23,45 +23,94 @@ const (
 	// relaxationOnlyECOG gives up findings for a poor performance status. The later steps give up the status instead.
 	relaxationOnlyECOG = "only_ecog"
 	// relaxationOtherTest matches other patients instead of more, so the later steps do not build on it.
-	relaxationOtherTest = "other_test"
+	relaxationOtherTest  = "other_test"
+	relaxationOneFinding = "one_finding"
+	// relaxationOtherFinding matches the finding that relaxationOneFinding has dropped. The later steps do not build on it either.
+	relaxationOtherFinding = "other_finding"
 )
 
 // Relaxation is one step of automatic broadening.
 type Relaxation struct {
-	Name           string          `json:"name" enum:"no_passenger,only_ecog,any_ecog,no_test_result,parent_type,variant_class,any_history,one_finding,other_test,no_finding,any_line,any_stage"`
+	Name           string          `json:"name" enum:"no_passenger,only_ecog,any_ecog,no_test_result,parent_type,variant_class,any_history,one_finding,other_finding,other_test,no_finding,any_line,any_stage"`
 	Changes        []string        `json:"changes" doc:"Every difference from the exact profile, in words."`
 	Profile        profile.Profile `json:"profile"`
 	CancerTypeName string          `json:"cancer_type_name,omitempty"`
 }
 
-// ListRelaxations returns the cumulative steps that may be taken from the canonical profile p without the
+// ListRelaxations returns the mostly cumulative steps that may be taken from the canonical profile p without the
 // clinician's choice. Unlike ListBroaderProfiles, they never reach a whole organ or gene, and keep matching a finding that selects a standard of care.
 func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
-	steps, changes := []Relaxation{}, []string{}
-	rater := d.withRowsOf(p)
-	relaxations := [len(RelaxationNames)]func(*profile.Profile) []string{
-		rater.relaxPassengers, rater.relaxFindingsForECOG, d.relaxDimension(profile.DimensionECOG), rater.relaxTestResults,
-		d.relaxCancerType, relaxVariants, d.relaxDimension(profile.DimensionAfter),
-		rater.relaxSecondFinding, matchEquivalents, rater.relaxLastFinding,
-		d.relaxDimension(profile.DimensionLine), d.relaxDimension(profile.DimensionStage),
-	}
-	for index, relax := range relaxations {
-		candidate := p
-		stepChanges := relax(&candidate)
-		if len(stepChanges) == 0 {
-			continue
+	steps, rater := []Relaxation{}, d.withRowsOf(p)
+	// addStep applies relax to base, and returns the new step, or base if it changes nothing.
+	addStep := func(name string, base Relaxation, relax func(*profile.Profile) []string) Relaxation {
+		candidate := base.Profile
+		changes := relax(&candidate)
+		if len(changes) == 0 {
+			return base
 		}
-		canonical, isBroader := d.normalizeBroader(candidate, p)
+		canonical, isBroader := d.normalizeBroader(candidate, base.Profile)
 		if !isBroader {
-			continue
+			return base
 		}
-		step := Relaxation{RelaxationNames[index], slices.Concat(changes, stepChanges), canonical, d.Vocabulary.GetCancerTypeName(canonical.CancerType)}
-		steps = append(steps, step)
-		if step.Name != relaxationOtherTest && step.Name != relaxationOnlyECOG {
-			p, changes = step.Profile, step.Changes
+		steps = append(steps, Relaxation{name, slices.Concat(base.Changes, changes), canonical, d.Vocabulary.GetCancerTypeName(canonical.CancerType)})
+		return steps[len(steps)-1]
+	}
+	current := addStep(RelaxationNoPassenger, Relaxation{Profile: p}, rater.relaxPassengers)
+	addStep(relaxationOnlyECOG, current, rater.relaxFindingsForECOG)
+	current = addStep("any_ecog", current, d.relaxDimension(profile.DimensionECOG))
+	current = addStep(RelaxationNoTestResult, current, rater.relaxTestResults)
+	current = addStep("parent_type", current, d.relaxCancerType)
+	current = addStep("variant_class", current, relaxVariants)
+	both := addStep("any_history", current, d.relaxDimension(profile.DimensionAfter))
+	current = addStep(relaxationOneFinding, both, rater.relaxSecondFinding)
+	addStep(relaxationOtherFinding, both, rater.relaxKeptFinding(current.Profile))
+	addStep(relaxationOtherTest, current, matchEquivalents)
+	keepsBoth := current.Name == both.Name
+	current = addStep("no_finding", current, rater.relaxLastFinding)
+	current = addStep("any_line", current, d.relaxDimension(profile.DimensionLine))
+	addStep("any_stage", current, d.relaxDimension(profile.DimensionStage))
+	// Either finding alone gives figures, but rarely a suggestion, so these steps come last.
+	if keepsBoth {
+		names := [...]string{relaxationOneFinding, relaxationOtherFinding}
+		for index, dropped := range rater.listDroppableFindings(both.Profile) {
+			addStep(names[index], both, func(c *profile.Profile) []string { return []string{moveToContext(c, dropped)} })
 		}
 	}
 	return steps
+}
+
+// relaxKeptFinding returns the function that matches only the finding that relaxSecondFinding has dropped from relaxed.
+// It changes nothing unless the next step would match no finding at all, and the dropped one can decide a therapy.
+func (d *Definition) relaxKeptFinding(relaxed profile.Profile) func(*profile.Profile) []string {
+	return func(p *profile.Profile) []string {
+		if len(p.Biomarkers) < profile.MaxBiomarkerCount || len(relaxed.Biomarkers) != 1 {
+			return nil
+		}
+		cancerType, kept, candidate := p.GetPatientCancerType(), relaxed.Biomarkers[0], *p
+		change := moveToContext(&candidate, kept)
+		if len(candidate.Biomarkers) != 1 || !isDispensableAlone(kept, d.rateFinding(cancerType, kept)) || !d.IsDriver(candidate.Biomarkers[0]) {
+			return nil
+		}
+		*p = candidate
+		return []string{change}
+	}
+}
+
+// listDroppableFindings returns those of two decisive biomarkers of p that may move to the context, the less decisive one first.
+// A finding with a first choice is dropped only for another such finding, so that no other therapy is suggested in place of that choice.
+func (d *Definition) listDroppableFindings(p profile.Profile) []profile.Biomarker {
+	if len(p.Biomarkers) < profile.MaxBiomarkerCount {
+		return nil
+	}
+	cancerType := p.GetPatientCancerType()
+	sorted := d.sortFindings(cancerType, p.Biomarkers)
+	switch first, second := d.rateFinding(cancerType, sorted[0]), d.rateFinding(cancerType, sorted[1]); {
+	case first.IsFirstChoice == second.IsFirstChoice:
+		return []profile.Biomarker{sorted[1], sorted[0]}
+	case first.IsFirstChoice:
+		return sorted[1:]
+	}
+	return sorted[:1]
 }
 
 // isWholeReport reports whether p has several findings. A single one is what the clinician asks about, and stays matched unless it is a passenger or a test result.
@@ -196,7 +245,7 @@ var organWideTypes = profile.NewWordSet(`LNM MNM`)
 
 func (d *Definition) relaxCancerType(p *profile.Profile) []string {
 	lineage := d.Vocabulary.Lineage(p.CancerType) // its last element is the organ
-	if len(lineage) < 3 || organWideTypes[lineage[1]] || eligibility.IsDistinctSubtype(p.CancerType) {
+	if len(lineage) < 3 || organWideTypes[lineage[1]] || eligibility.IsPrecursor(lineage[1]) || eligibility.IsDistinctSubtype(p.CancerType) {
 		return nil
 	}
 	widenCancerType(p, lineage[1])

@@ -19,7 +19,7 @@ func TestRelaxationsNeverReachAGeneOrAnOrgan(t *testing.T) {
 			"NSCLC|EGFR:E746_A750del|IV|2 NSCLC|EGFR:exon19del|IV|2 NSCLC|EGFR:exon19del|IV| NSCLC|EGFR:exon19del||"},
 		{profile.Profile{CancerType: "PAAD", Biomarkers: []profile.Biomarker{{Gene: "BRCA2", Variant: "K944*"}, {Gene: "KRAS", Variant: "G12C"}}}, "PAAD|BRCA2:truncating;KRAS:G12C|| PAAD|BRCA2:truncating||"},
 		{profile.Profile{Biomarkers: []profile.Biomarker{{Gene: "ALK", Variant: "EML4::ALK"}}}, "|ALK:fusion||"},
-		{profile.Profile{CancerType: "NSCLC", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "T790M"}, {Gene: "BRAF", Variant: "V600K"}}}, ""},
+		{profile.Profile{CancerType: "NSCLC", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "T790M"}, {Gene: "BRAF", Variant: "V600K"}}}, "NSCLC|EGFR:T790M||"},
 		{profile.Profile{CancerType: "BREAST", Biomarkers: []profile.Biomarker{{Gene: "ERBB2", Variant: "S310F"}, {Gene: "KRAS", Variant: "wildtype"}}}, "BREAST|ERBB2:S310F|| BREAST|||"},
 		{profile.Profile{CancerType: "PAAD", Biomarkers: splitList("KRAS:G12V TP53:R283P"), Line: 2}, "PAAD|KRAS:G12V||2 PAAD|||2 PAAD|||"},
 		{profile.Profile{CancerType: "PRAD", Biomarkers: splitList("ATM:R35* SPOP:F133L")}, "PRAD|ATM:R35*|| PRAD|ATM:truncating||"},
@@ -57,7 +57,7 @@ func TestRelaxationsOfAReportAllowForUnrecordedResults(t *testing.T) {
 		{"TNBC", "PD-L1 CPS 15", "BREAST|ER:negative;ERBB2:negative|| BREAST|ER:negative||"},
 		{"TNBC", "PIK3CA H1047R", "BREAST|ER:negative;ERBB2:negative||"},
 		{"BREAST", "ER positive; BRCA2 truncating", "BREAST|BRCA2:truncating||"},
-		{"NSCLC", "EGFR L858R; EGFR T790M", ""},
+		{"NSCLC", "EGFR L858R; EGFR T790M", "NSCLC|EGFR:L858R|| NSCLC|EGFR:T790M||"},
 		{"UCEC", "MSS", "UCEC|MMR:proficient||"},
 	} {
 		canonical, err := definition.NormalizeProfile(profile.Profile{CancerType: test.cancerType, Biomarkers: []profile.Biomarker{{Gene: test.report}}}, nil)
@@ -83,7 +83,7 @@ func TestRegimenLevelKeepsTheDecisiveCriterion(t *testing.T) {
 	definition := DefaultDefinition()
 	// expected holds the biomarkers and the ECOG of the exact profile, and then of each step.
 	for _, test := range []struct{ cancerType, report, ecog, expected string }{
-		{"COADREAD", "dMMR; BRAF V600E", "", "BRAF:V600E MMR:deficient, BRAF:V600E MSI:high"},
+		{"COADREAD", "dMMR; BRAF V600E", "", "BRAF:V600E MMR:deficient, BRAF:V600E MSI:high, MMR:deficient"},
 		{"OVT", "BRCA1 wildtype; FOLR1 positive", "", "BRCA1:wildtype FOLR1:positive, FOLR1:positive"},
 		{"EGC", "HER2 negative; PD-L1 CPS 0; CLDN18.2 positive; MSS", "", "CD274:negative CLDN18:positive, CLDN18:positive"},
 		{"NSCLC", "RET fusion; TP53 R175H", "", "RET:fusion TP53:R175H, RET:fusion"},
@@ -129,4 +129,39 @@ func TestDroppedStageAndLineAreQualifiersUntilTheyAreStatedAgain(t *testing.T) {
 	require.Equal(t, strings.Join(broadest.Qualifiers, ";"), "line 1;stage iv")
 	broadest.Stage, broadest.Line = "III", 2
 	require.Equal(t, len(require.Value(definition.NormalizeProfile(broadest, nil)).Qualifiers), 0)
+}
+
+func TestBroadeningKeepsTheFindingThatDecidesInTheCancerType(t *testing.T) {
+	definition := DefaultDefinition()
+	// expected holds the findings that the steps match alone, in their order.
+	for _, test := range []struct{ cancerType, report, expected string }{
+		{"COAD", "RAS wildtype; PIK3CA E545K", "KRAS:wildtype PIK3CA:E545K"},
+		{"COAD", "KRAS G12D; ALK R65C", "KRAS:G12D ALK:R65C"},
+		{"LUAD", "KRAS G12V; ALK R65C", "KRAS:G12V ALK:R65C"},
+		{"PAAD", "KRAS G12D; ERBB2 E698V", "KRAS:G12D ERBB2:E698V"},
+		{"PAAD", "KRAS G12D; ERBB2 amplification", "KRAS:G12D ERBB2:positive"},
+		{"SKCM", "NRAS Q61R; BRCA2 N372H", "NRAS:Q61R BRCA2:N372H"},
+		{"LUAD", "EGFR L858R; ALK R65C", "EGFR:L858R"},
+		{"COAD", "BRAF V600E; MSI-H", "MSI:high"},
+	} {
+		var findings []string
+		canonical := require.Value(definition.NormalizeProfile(profile.Profile{CancerType: test.cancerType, Biomarkers: []profile.Biomarker{{Gene: test.report}}}, nil))
+		for _, step := range definition.ListRelaxations(canonical) {
+			if len(step.Profile.Biomarkers) == 1 {
+				findings = append(findings, step.Profile.Biomarkers[0].String())
+			}
+		}
+		if actual := strings.Join(findings, " "); actual != test.expected {
+			t.Errorf("%+v: the findings are %q", test, actual)
+		}
+	}
+}
+
+func TestNoProfileIsBroadenedToAPrecursorLesion(t *testing.T) {
+	definition := DefaultDefinition()
+	for _, cancerType := range []string{"CHOL", "GBC"} {
+		p := profile.Profile{CancerType: cancerType}
+		require.Equal(t, len(definition.ListRelaxations(p)), 0)
+		require.Equal(t, definition.ListBroaderProfiles(p)[0].CancerType, "BILIARY_TRACT")
+	}
 }

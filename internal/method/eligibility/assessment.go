@@ -35,6 +35,9 @@ var standingsByPrecedence = []Standing{
 // IsRankable reports whether a therapy with standing s may be suggested.
 func (s Standing) IsRankable() bool { return s == StandingEligible || s == StandingTargeted }
 
+// IsBarred reports whether s says that the patient cannot have the therapy, and not only that its results describe other patients.
+func (s Standing) IsBarred() bool { return s == StandingFailed || s == StandingNegativePredictor }
+
 // Assessment is what the clinical rules say about one therapy for one profile.
 type Assessment struct {
 	Standing Standing
@@ -62,7 +65,12 @@ type Assessment struct {
 	UnconfirmedFinding string
 	// Objection is empty, or a clause that says why the therapy's results do not describe the patient. The query escalates if the therapy leads.
 	Objection string
+	// Caution is empty, or sentences that must accompany a suggestion of the therapy.
+	Caution string
 }
+
+// canRank reports whether the therapy is ranked, at least if most patients received it.
+func (a *Assessment) canRank() bool { return a.Standing.IsRankable() || a.IsMajoritySufficient }
 
 // FormatObjection returns "", or the clause that follows "NAME leads, but" in an escalation.
 func (a *Assessment) FormatObjection() string {
@@ -81,17 +89,56 @@ func (a *Assessment) appendNote(sentence string) {
 // AssessTherapies returns the assessment of each of therapies for the canonical profile p.
 func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 	subject := newPatient(p, therapies)
+	assessments, evaluations := assessOwnDrugs(subject, therapies)
+	if !p.IsRegimenLevel() {
+		restrictHiddenRegimens(assessments, therapies, subject)
+	}
+	setCautions(assessments, evaluations, subject)
+	return assessments
+}
+
+// AreAssessedAlike reports whether the rules say the same about the drugs of each of therapies for the canonical profiles a and b.
+func AreAssessedAlike(a, b profile.Profile, therapies []Therapy) bool {
+	first, _ := assessOwnDrugs(newPatient(a, therapies), therapies)
+	second, _ := assessOwnDrugs(newPatient(b, therapies), therapies)
+	return slices.Equal(first, second)
+}
+
+// assessOwnDrugs returns the assessment of each of therapies without the regimens that its courses can be part of, and its evaluated components.
+func assessOwnDrugs(subject *patient, therapies []Therapy) ([]Assessment, [][]evaluation) {
 	assessments, evaluations := make([]Assessment, len(therapies)), make([][]evaluation, len(therapies))
 	for index := range therapies {
 		evaluations[index] = therapies[index].evaluateComponents(subject)
 		assessments[index] = assessRegimen(evaluations[index])
 	}
+	compareDoubtfulFailures(assessments, evaluations, subject)
 	shareRequirements(assessments, evaluations)
 	setObjections(assessments, therapies, subject)
-	if !p.IsRegimenLevel() { // a regimen has no partner outside its own row
+	if !subject.IsRegimenLevel() { // a regimen has no partner outside its own row
 		setContinuedPartners(assessments, evaluations, therapies)
 	}
-	return assessments
+	return assessments, evaluations
+}
+
+// compareDoubtfulFailures gives an objection to each therapy that has failed under only one reading of the prior therapies.
+// If it were unranked, a worse therapy could be suggested under the other reading. A backbone stays failed, so that it blocks no partner.
+func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluation, p *patient) {
+	lenient := p.excuseDoubtfulFailures()
+	if lenient == nil {
+		return
+	}
+	for index, strict := range assessments {
+		if strict.Standing != StandingFailed || strict.IsBackbone && !p.IsRegimenLevel() {
+			continue
+		}
+		therapy := evaluations[index][0].therapy
+		components := therapy.evaluateComponents(lenient)
+		if assessment := assessRegimen(components); assessment.Standing.IsRankable() {
+			assessment.Objection, assessment.RequiredFor = p.describeDoubt(therapy), ""
+			assessment.Note = "A prior therapy may rule it out."
+			assessments[index], evaluations[index] = assessment, components
+		}
+	}
 }
 
 // setContinuedPartners applies the backbones that name their partners to the failed therapies of one component.
@@ -132,7 +179,12 @@ func assessRegimen(components []evaluation) Assessment {
 	if components[0].therapy.IsRemainder {
 		return Assessment{Standing: StandingUnlisted, Note: remainderNote}
 	} else if len(components) == 1 {
-		return components[0].assessComponent()
+		assessment := components[0].assessComponent()
+		// A headline has the note of a required therapy as a sentence of its own.
+		if predicate, hasPronoun := strings.CutPrefix(assessment.Note, "It "); hasPronoun && assessment.Standing == StandingNegativePredictor && assessment.RequiredFor != "" {
+			assessment.Note = components[0].therapy.Name + " " + predicate
+		}
+		return assessment
 	}
 	parts, hasActiveDrug := make([]Assessment, 0, len(components)), false
 	for index := range components {
@@ -158,6 +210,11 @@ func assessRegimen(components []evaluation) Assessment {
 			regimen.RequiredFor, regimen.UnstatedFinding = cmp.Or(regimen.RequiredFor, part.RequiredFor), cmp.Or(regimen.UnstatedFinding, part.UnstatedFinding)
 			regimen.UnconfirmedFinding = cmp.Or(regimen.UnconfirmedFinding, part.UnconfirmedFinding)
 		}
+		regimen.Objection = cmp.Or(regimen.Objection, part.Objection)
+		regimen.appendCaution(part.Caution)
+	}
+	if !regimen.canRank() {
+		regimen.Objection = ""
 	}
 	return regimen
 }

@@ -178,6 +178,18 @@ func BenchmarkAssessTherapies(b *testing.B) {
 	}
 }
 
+func BenchmarkAssessClassesWithRegimenLists(b *testing.B) {
+	network := definition.DefaultDefinition()
+	for name, priorTherapies := range map[string][]string{"untreated": nil, "pretreated": {"carboplatin + pemetrexed", "erlotinib"}} {
+		p := require.Value(network.NormalizeProfile(profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("EGFR:L858R"), PriorTherapies: priorTherapies}, nil))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				eligibility.AssessTherapies(p, network.Therapies)
+			}
+		})
+	}
+}
+
 func TestOnlyATargetedVariantInTheContextAdvisesAnotherQuery(t *testing.T) {
 	for finding, expected := range map[string]bool{"KRAS:G12C": true, "KRAS:G12D": false} {
 		warnings := eligibility.FindWarnings(profile.Profile{CancerType: "READ", Context: profile.SplitBiomarkers(finding)}, eligibility.DefaultTherapies(), nil)

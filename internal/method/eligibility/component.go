@@ -55,13 +55,25 @@ func (c *component) joinMemberNames(members memberSet) string {
 	if members == c.getAllMembers() || c.isClass() && members&1 != 0 {
 		return ""
 	}
-	var names []string
+	return joinAlternatives(c.listMemberNames(members))
+}
+
+func (c *component) listMemberNames(members memberSet) (names []string) {
 	for index, member := range c.members {
 		if members>>index&1 != 0 {
 			names = append(names, member.Name)
 		}
 	}
-	return joinAlternatives(names)
+	return names
+}
+
+func (c *component) findMembers(isMatch func(drug.Drug) bool) (members memberSet) {
+	for index, member := range c.members {
+		if isMatch(member) {
+			members |= 1 << index
+		}
+	}
+	return members
 }
 
 func joinAlternatives(names []string) string {
@@ -85,7 +97,7 @@ func getBuiltinComponent(d drug.Drug) component {
 func newComponent(d drug.Drug) component {
 	file, c := loadRules(), component{members: []drug.Drug{d}}
 	if d.IsUnspecified() {
-		rules := file.listRules()
+		rules := slices.DeleteFunc(file.listRules(), func(r *rule) bool { return slices.Contains(file.Failures, r) })
 		for _, member := range drug.ListDrugs() {
 			isNamedBy := func(r *rule) bool {
 				return slices.Contains(r.Drugs, member.Name) || slices.Contains(r.ExceptDrugs, member.Name)
@@ -117,13 +129,7 @@ func (c *component) bindBuiltinRules() {
 // bindRules returns those of rules that cover a member. The result has no spare capacity, so an append copies it.
 func (c *component) bindRules(rules []*rule) (bound []boundRule) {
 	for _, r := range rules {
-		var covered memberSet
-		for index, member := range c.members {
-			if r.coversDrug(member) {
-				covered |= 1 << index
-			}
-		}
-		if covered != 0 {
+		if covered := c.findMembers(r.coversDrug); covered != 0 {
 			bound = append(bound, boundRule{r, covered})
 		}
 	}

@@ -147,14 +147,20 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		if assessment.Standing.IsRankable() {
 			assessment.UnconfirmedFinding = e.findUnconfirmedFinding(available)
 		}
-		if exclusion, isExcluded := e.findExclusion(); isExcluded {
-			assessment.appendNote(fmt.Sprintf("Its results include %s, which is not for %s.", e.joinMemberNames(exclusion.covered), exclusion.Tumors))
+		if assessment.canRank() {
+			e.restrictMixedRow(&assessment, available, predicted)
+			e.askForPredictedVariant(&assessment, available)
 		}
+		assessment.appendNote(e.describeExclusion())
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)
 	}
-	assessment.IsBackbone = slices.ContainsFunc(e.backbones, func(r boundRule) bool { return e.isContinuedBeside(*e.therapy, r) })
+	assessment.IsBackbone = e.isBackbone()
 	return assessment
+}
+
+func (e *evaluation) isBackbone() bool {
+	return slices.ContainsFunc(e.backbones, func(r boundRule) bool { return e.isContinuedBeside(*e.therapy, r) })
 }
 
 // assessPart is assessComponent for one of several components. A backbone is not continued against a negative predictor.
@@ -212,29 +218,54 @@ func describeUnmetResult(required boundRule) Assessment {
 
 // findFailedMembers returns the members that a failed drug bars, and the names of the failed drugs that act on the component's own class.
 func (e *evaluation) findFailedMembers() (failed memberSet, names []string) {
+	var given memberSet
 	for _, prior := range e.patient.failedDrugs {
 		priorClasses := slices.DeleteFunc(prior.ListClasses(), func(class string) bool { return slices.Contains(loadRules().UnrelatedClasses, class) })
 		if slices.Contains(priorClasses, e.members[0].Class) && !slices.Contains(names, prior.Name) { // After can repeat a prior therapy
 			names = append(names, prior.Name)
 		}
-		var successors memberSet
-		for _, order := range e.orders {
-			if namesDrug(order.After, prior) {
-				successors |= e.findSuccessors(order)
-			}
+		successors, possible := e.findSuccessorsOf(prior), e.findMembers(func(member drug.Drug) bool { return canBe(prior, member) })
+		if !e.patient.isLenient {
+			successors &^= possible
 		}
 		for index, member := range e.members {
 			isRepeated := member == prior || member.IsUnspecified() && member.Class == prior.Class
 			if isRepeated || successors>>index&1 == 0 && e.sharesClass(member, priorClasses) {
 				failed |= 1 << index
+				given |= possible & (1 << index)
 			}
 		}
 	}
 	// The results of a slot include those of its failed member.
-	if e.isSlot && failed&e.getIndicatedMembers() != 0 {
+	if e.isSlot && given&e.getIndicatedMembers() != 0 {
 		failed = e.getAllMembers()
 	}
 	return failed, names
+}
+
+// findSuccessorsOf returns the members that can follow every drug that prior can have been, or for a lenient patient any of them.
+// A whole class then allows only a slot for a finding, because a profile that names a class of chemotherapy means all of it.
+func (e *evaluation) findSuccessorsOf(prior drug.Drug) (successors memberSet) {
+	if s := getSubclass(prior.Name); s != nil {
+		common := e.getAllMembers()
+		for _, name := range s.Drugs {
+			own := e.findSuccessorsOf(drug.Drug{Name: name, Class: s.class})
+			common, successors = common&own, successors|own
+		}
+		if e.patient.isLenient {
+			return successors
+		}
+		return common
+	}
+	isOfPriorClass := func(name string) bool { return drug.FindListedDrugs(name)[0].Class == prior.Class }
+	for _, order := range e.orders {
+		if namesDrug(order.After, prior) {
+			successors |= e.findSuccessors(order)
+		} else if e.patient.isLenient && e.isSlot && prior.IsUnspecified() && slices.ContainsFunc(order.After, isOfPriorClass) {
+			successors |= e.findSuccessors(order) & e.selected
+		}
+	}
+	return successors
 }
 
 // findSuccessors returns the indicated members that order lists as later drugs for the patient.
@@ -261,15 +292,17 @@ func (e *evaluation) describeFailure() string {
 	})
 	hasSuccessors := slices.ContainsFunc(e.orders, func(order boundRule) bool { return e.findSuccessors(order) != 0 })
 	needsHistory := slices.ContainsFunc(e.orders, func(order boundRule) bool {
-		return e.isSlot && order.NeedsHistory && namesDrug(order.After, prior) && order.appliesTo(e.patient) && e.findSuccessors(order) == 0
+		return e.isSlot && order.NeedsHistory && namesPrior(order.After, prior) && order.appliesTo(e.patient) && e.findSuccessors(order) == 0
 	})
-	switch {
+	switch given := e.findMembers(func(member drug.Drug) bool { return slices.Contains(failedDrugs, member) }); {
 	case !isSameClass:
 		return "A drug with the same target has already failed for this patient."
 	case prior.IsUnspecified() && hasSuccessors:
 		return "Its class has already failed for this patient. Name the drug, because another one can follow some of them."
-	case e.isClass() || slices.ContainsFunc(failedDrugs, func(d drug.Drug) bool { return slices.Contains(e.members, d) }):
+	case e.isClass() || given == e.getAllMembers():
 		return failedNote
+	case given != 0:
+		return "Its results include " + e.joinMemberNames(given) + ", which has already failed for this patient."
 	case needsHistory:
 		return fmt.Sprintf("Its results are mostly those of a first drug of its class. To rank it, compare patients after %s.", prior.Name)
 	}
@@ -307,6 +340,31 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 	return predicted, note
 }
 
+// askForPredictedVariant restricts the available members if a gene or a region of the profile can be the variant of a negative predictor.
+// A gene that selects the members is not read as one of its rare resistant variants.
+func (e *evaluation) askForPredictedVariant(assessment *Assessment, available memberSet) {
+	for _, predictor := range e.negativePredictors {
+		covered := predictor.covered & available
+		for _, finding := range e.patient.findings {
+			variant, isPossible := predictor.findPossibleVariant(finding, e.patient.findings)
+			if !isPossible || covered == 0 || !e.isInForce(predictor) {
+				continue
+			}
+			isMatched := slices.Contains(e.patient.Biomarkers, finding)
+			selectsMembers := slices.ContainsFunc(e.uses, func(use boundRule) bool { return use.covered&covered != 0 && use.canNameFinding(finding, nil) })
+			switch {
+			case isMatched && predictor.UnlessMatched, selectsMembers && !profile.IsSequenceChange(finding) && !predictor.IsUsualVariant:
+			case covered == available || e.isClass() && !isMatched:
+				assessment.Objection = cmp.Or(assessment.Objection,
+					fmt.Sprintf("%s can be a variant that is resistant to it, such as %s; enter the variant", finding, variant))
+			default:
+				assessment.appendCaution(fmt.Sprintf("%s can be a variant that is resistant to %s, such as %s. Enter the variant.",
+					finding, joinAlternatives(e.listMemberNames(covered)), variant))
+			}
+		}
+	}
+}
+
 // isInForce reports whether the negative predictor applies, and neither a matched finding nor another drug of the therapy lifts it.
 func (e *evaluation) isInForce(predictor boundRule) bool {
 	isMatched := predictor.UnlessMatched && slices.ContainsFunc(e.patient.Biomarkers, predictor.namesFinding)
@@ -319,6 +377,14 @@ func (e *evaluation) findExclusion() (boundRule, bool) {
 		return r.IsAboutPatient && r.covered&e.getIndicatedMembers() != 0 && e.isInForce(r) &&
 			(len(r.Findings) == 0 || slices.ContainsFunc(e.patient.findings, r.namesFinding))
 	})
+}
+
+// describeExclusion returns "", or the sentence for a row of which findExclusion bars only some members.
+func (e *evaluation) describeExclusion() string {
+	if exclusion, isExcluded := e.findExclusion(); isExcluded {
+		return fmt.Sprintf("Its results include %s, which is not for %s.", e.joinMemberNames(exclusion.covered), exclusion.Tumors)
+	}
+	return ""
 }
 
 // isMaintenance reports whether a negative predictor with IsMaintenance is the only one that bars the component.

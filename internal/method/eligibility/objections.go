@@ -14,9 +14,8 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 		}
 		for index := range assessments {
 			assessment := &assessments[index]
-			canRank := assessment.Standing.IsRankable() || assessment.IsMajoritySufficient
 			isExempt := objection.IsUnlisted && !assessment.IsUnlisted || objection.UnlessTargeted && assessment.Standing == StandingTargeted
-			if canRank && assessment.Objection == "" && !isExempt && objection.objectsTo(&therapies[index]) {
+			if assessment.canRank() && assessment.Objection == "" && !isExempt && objection.objectsTo(&therapies[index]) {
 				assessment.Objection = objection.Cause
 			}
 		}
@@ -26,7 +25,7 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 // objectsFor reports whether p meets the conditions of the objection r, and the counted patients need not.
 // Its Findings must be only in the context, and a failed drug of its After must not be matched by a history or a later line.
 func (r *rule) objectsFor(p *patient) bool {
-	isListedFailure := func(prior drug.Drug) bool { return namesDrug(r.After, prior) }
+	isListedFailure := func(prior drug.Drug) bool { return namesPrior(r.After, prior) }
 	switch {
 	case !r.appliesTo(p):
 		return false

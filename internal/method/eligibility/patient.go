@@ -2,6 +2,7 @@ package eligibility
 
 import (
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -17,16 +18,24 @@ type patient struct {
 	findings []profile.Biomarker
 	// implied is nil, or the rule for the one finding that nearly every tumor of the cancer type has.
 	implied *rule
-	// failedDrugs has a class only if the profile names no drug of it.
+	// failures holds what the profile states about earlier treatment. It has a class only if that can mean another drug than a named one.
+	failures []failure
+	// failedDrugs holds the drugs of failures. If isLenient is set, it lacks the doubtful ones, and a class can have been any of its drugs.
 	failedDrugs []drug.Drug
+	isLenient   bool
+
+	therapies []Therapy
+	// cohort is nil until getCohort sets it.
+	cohort *patient
 }
 
 func newPatient(p profile.Profile, therapies []Therapy) *patient {
-	result := &patient{Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), therapies), findings: ListDecisiveFindings(p)}
+	result := &patient{Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), therapies), findings: ListDecisiveFindings(p), therapies: therapies}
 	result.implied, _ = findFirst(loadRules().ImpliedFindings, func(r *rule) bool { return r.containsType(result) && r.meetsConditions(result) })
-	result.failedDrugs = slices.DeleteFunc(listPriorDrugs(p, therapies), func(prior drug.Drug) bool {
-		return slices.ContainsFunc(loadRules().Retreatments, func(r *rule) bool { return r.coversDrug(prior) && r.appliesTo(result) })
-	})
+	result.failures = result.listFailures(therapies)
+	for _, f := range result.failures {
+		result.failedDrugs = append(result.failedDrugs, f.Drug)
+	}
 	return result
 }
 
@@ -67,60 +76,21 @@ func (p *patient) getOwnValue(dimension profile.Dimension) string {
 	return value
 }
 
+func (p *patient) hasQualifier(qualifier string) bool {
+	return slices.Contains(p.Qualifiers, qualifier)
+}
+
+// isPretreated reports whether p is past the first line. That line can follow an adjuvant therapy.
 func (p *patient) isPretreated() bool {
 	line := p.getOwnValue(profile.DimensionLine)
-	return line != "" && line != "1" || p.After != "" || len(p.PriorTherapies) > 0
+	isEarlierLine := func(name string) bool {
+		return line != "1" || !strings.HasPrefix(name, AdjuvantPrefix) && !strings.HasPrefix(name, NeoadjuvantPrefix)
+	}
+	return line != "" && line != "1" || p.After != "" || slices.ContainsFunc(p.PriorTherapies, isEarlierLine) ||
+		len(p.Qualifiers) > 0 && slices.ContainsFunc(loadRules().pretreatedTerms, p.hasQualifier)
 }
 
 // statesAnyGene reports whether p has a finding, normal or not, in one of genes.
 func (p *patient) statesAnyGene(genes []string) bool {
 	return slices.ContainsFunc(p.findings, func(b profile.Biomarker) bool { return overlapsAnyGene(b, genes) })
-}
-
-// listPriorDrugs returns the drugs and classes that the prior therapies, After and the qualifiers of p name.
-// The canonical prior therapies can list a drug beside its class, which then stands only for that drug.
-func listPriorDrugs(p profile.Profile, therapies []Therapy) []drug.Drug {
-	if len(therapies) > 0 && therapies[0].regimen != nil {
-		therapies = therapies[0].NetworkTherapies
-	}
-	var named []drug.Drug
-	if p.After != "" {
-		named = append(named, drug.FindListedDrugs(p.After)...)
-	}
-	for _, name := range p.PriorTherapies {
-		named = append(named, findDrugs(name, therapies)...)
-	}
-	drugs := slices.DeleteFunc(slices.Clone(named), func(class drug.Drug) bool {
-		return class.IsUnspecified() && slices.ContainsFunc(named, func(d drug.Drug) bool { return d.Class == class.Class && d != class })
-	})
-	for _, qualifier := range p.Qualifiers {
-		if name, isFailure := loadRules().FailureQualifiers[qualifier]; isFailure {
-			drugs = append(drugs, findDrugs(name, nil)...)
-		}
-	}
-	return drugs
-}
-
-// findDrugs returns the drugs of the canonical name of one of therapies, a subclass, a drug or a class.
-func findDrugs(name string, therapies []Therapy) []drug.Drug {
-	if therapy, isFound := findFirst(therapies, func(t Therapy) bool { return t.Name == name }); isFound {
-		return therapy.listDrugs()
-	}
-	drugs := drug.FindListedDrugs(name)
-	if _, isSubclass := loadRules().Subclasses[name]; isSubclass {
-		return []drug.Drug{{Name: name, Class: drugs[0].Class}}
-	}
-	return drugs
-}
-
-// FindSubclass returns the canonical name of the part of a drug class that name spells, as "ADT" does, or "".
-func FindSubclass(name string) string {
-	folded := profile.FoldTherapyName(name)
-	isSpelling := func(spelling string) bool { return profile.FoldTherapyName(spelling) == folded }
-	for subclass, spellings := range loadRules().Subclasses {
-		if isSpelling(subclass) || slices.ContainsFunc(spellings, isSpelling) {
-			return subclass
-		}
-	}
-	return ""
 }

@@ -50,10 +50,33 @@ func RateFindings(cancerType string, findings []profile.Biomarker, therapies []T
 	return relevances
 }
 
+// IsNamedInCancerType reports whether a use, a negative predictor, a required result or an implied finding that lists cancerType names the canonical finding b.
+func IsNamedInCancerType(cancerType string, b profile.Biomarker, therapies []Therapy) bool {
+	file, subject := loadRules(), &patient{lineage: findBuiltinLineage(cancerType, therapies)}
+	return slices.ContainsFunc(slices.Concat(file.Uses, file.NegativePredictors, file.RequiredResults, file.ImpliedFindings), func(r *rule) bool {
+		return len(r.CancerTypes) > 0 && r.containsType(subject) && r.namesFinding(b)
+	})
+}
+
+// IsUnnamedChange reports whether the canonical finding b is a substitution that is no hotspot, and that the rules know only by its gene.
+func IsUnnamedChange(b profile.Biomarker) bool {
+	if change, isChange := profile.ParseProteinChange(b.Variant); !isChange || change.Kind != profile.Substitution {
+		return false
+	}
+	namesVariant := func(f ruleFinding) bool {
+		return f.Gene == b.Gene && f.Variant != "" && f.Variant != "mutation" && b.Implies(f.Biomarker)
+	}
+	return !slices.ContainsFunc(loadRules().Hotspots, namesVariant) &&
+		!slices.ContainsFunc(loadRules().listRules(), func(r *rule) bool { return slices.ContainsFunc(r.Findings, namesVariant) })
+}
+
 // IsDistinctSubtype reports whether cancerType is treated too differently for its parent type to stand in for it.
 func IsDistinctSubtype(cancerType string) bool {
 	return slices.ContainsFunc(loadRules().Subtypes, func(r *rule) bool { return len(r.Findings) == 0 && slices.Contains(r.CancerTypes, cancerType) })
 }
+
+// IsPrecursor reports whether cancerType is a lesion that is no cancer, although OncoTree makes it the parent of one.
+func IsPrecursor(cancerType string) bool { return slices.Contains(loadRules().Precursors, cancerType) }
 
 // FindEquivalent returns the finding of another test that is treated like the canonical finding b, and that records may have in its place.
 func FindEquivalent(b profile.Biomarker) (equivalent profile.Biomarker, isFound bool) {

@@ -31,6 +31,8 @@ type rule struct {
 	IncludesWiderTypes  bool       `toml:"includes_wider_types"`
 	IsPreferred         bool       `toml:"is_preferred"`
 	IsFirstChoice       bool       `toml:"is_first_choice"`
+	IsLaterStandard     bool       `toml:"is_later_standard"`
+	IsUsualVariant      bool       `toml:"is_usual_variant"`
 	IsAboutPatient      bool       `toml:"is_about_patient"`
 	IsAddOn             bool       `toml:"is_add_on"`
 	IsAlone             bool       `toml:"is_alone"`
@@ -46,7 +48,7 @@ type rule struct {
 
 	// Tumors describes, in a note, the tumors that the rule is about.
 	Tumors string `toml:"tumors"`
-	// Cause is the clause of an objection.
+	// Cause is the clause of an objection, or the predicate of a caution.
 	Cause   string   `toml:"cause"`
 	Sources []string `toml:"sources"`
 
@@ -101,17 +103,16 @@ func (r *rule) hasSubtypeOf(p *patient) bool {
 
 // meetsConditions reports whether p meets every condition of r other than its cancer types and Findings.
 func (r *rule) meetsConditions(p *patient) bool {
-	isStated := func(qualifier string) bool { return slices.Contains(p.Qualifiers, qualifier) }
 	isStatedOrMatched := func(qualifier string) bool {
-		return isStated(qualifier) || p.ECOG != "" && qualifier == profile.DimensionECOG.FormatQualifier(p.ECOG)
+		return p.hasQualifier(qualifier) || p.ECOG != "" && qualifier == profile.DimensionECOG.FormatQualifier(p.ECOG)
 	}
 	hasFinding := func(set findingSet) bool {
 		return slices.ContainsFunc(p.findings, func(b profile.Biomarker) bool { return r.isInSet(b, set) })
 	}
 	switch {
 	case slices.Contains(r.ExceptStages, p.getOwnValue(profile.DimensionStage)):
+	case len(r.Qualifiers) > 0 && (len(p.Qualifiers) == 0 || !slices.ContainsFunc(r.Qualifiers, p.hasQualifier)):
 	case r.IsPretreated != nil && *r.IsPretreated != p.isPretreated():
-	case len(r.Qualifiers) > 0 && !slices.ContainsFunc(r.Qualifiers, isStated):
 	case slices.ContainsFunc(r.ExceptQualifiers, isStatedOrMatched):
 	case len(r.Beside) > 0 && !hasFinding(r.Beside):
 	case len(r.Unless) > 0 && hasFinding(r.Unless):
@@ -128,7 +129,7 @@ func (r *rule) appliesTo(p *patient) bool {
 
 // isUnmetBy reports whether the required result r applies to p, which has none of its findings, and no prior drug that implies one.
 func (r *rule) isUnmetBy(p *patient) bool {
-	impliesResult := func(prior drug.Drug) bool { return namesDrug(r.After, prior) }
+	impliesResult := func(prior drug.Drug) bool { return namesPrior(r.After, prior) }
 	return r.appliesTo(p) && !slices.ContainsFunc(p.findings, r.namesFinding) && !slices.ContainsFunc(p.failedDrugs, impliesResult)
 }
 
@@ -167,6 +168,16 @@ func (r *rule) canNameFinding(b profile.Biomarker, others []profile.Biomarker) b
 		member := profile.Biomarker{Gene: listed.Gene, Variant: b.Variant}
 		includesListed := b.IsAlteration() && listed.Implies(member) && !slices.ContainsFunc(others, listed.IsDeniedBy)
 		return (includesListed || r.impliesFinding(member, listed.Biomarker)) && !r.isInSet(member, r.ExceptFindings)
+	})
+}
+
+// findPossibleVariant returns the first of r.Findings that the wider finding b can be, in a tumor that also has others. A mutation is no copy number or stain.
+func (r *rule) findPossibleVariant(b profile.Biomarker, others []profile.Biomarker) (ruleFinding, bool) {
+	return findFirst(r.Findings, func(listed ruleFinding) bool {
+		if listed.Gene != b.Gene || !b.IsAlteration() || slices.Contains([]string{"amp", "gain", "positive"}, listed.Variant) {
+			return false
+		}
+		return listed.Implies(b) && !b.Implies(listed.Biomarker) && !slices.ContainsFunc(others, listed.IsDeniedBy)
 	})
 }
 

@@ -3,32 +3,47 @@ package eligibility
 import (
 	_ "embed"
 	"fmt"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "11"
+const RulesVersion = "12"
+
+// FormatRulesVersion returns RulesVersion, followed by "+" and the FilesDigest of therapies if they have one.
+func FormatRulesVersion(therapies []Therapy) string {
+	if len(therapies) == 0 || therapies[0].FilesDigest == "" {
+		return RulesVersion
+	}
+	return RulesVersion + "+" + therapies[0].FilesDigest
+}
 
 //go:embed rules.toml
 var rulesText string
 
 // ruleFile is the content of rules.toml. docs/clinical-rules.md describes its keys.
 type ruleFile struct {
-	UnrelatedClasses  []string            `toml:"unrelated_classes"`
-	DefiningClasses   []string            `toml:"defining_classes"`
-	OpenedSources     map[string]string   `toml:"opened_sources"`
-	RecalledSources   map[string]string   `toml:"recalled_sources"`
-	Groups            map[string][]string `toml:"groups"`
-	Subclasses        map[string][]string `toml:"subclasses"`
-	FailureQualifiers map[string]string   `toml:"failure_qualifiers"`
+	UnrelatedClasses []string            `toml:"unrelated_classes"`
+	DefiningClasses  []string            `toml:"defining_classes"`
+	Precursors       []string            `toml:"precursors"`
+	OpenedSources    map[string]string   `toml:"opened_sources"`
+	RecalledSources  map[string]string   `toml:"recalled_sources"`
+	Groups           map[string][]string `toml:"groups"`
+	Facts            map[string][]string `toml:"facts"`
+	Hotspots         findingSet          `toml:"hotspots"`
+	Subclasses       []*subclass         `toml:"subclass"`
 
 	Uses               []*rule `toml:"use"`
+	Failures           []*rule `toml:"failure"`
+	Cautions           []*rule `toml:"caution"`
 	ImpliedFindings    []*rule `toml:"implied_finding"`
 	NegativePredictors []*rule `toml:"negative_predictor"`
 	RequiredResults    []*rule `toml:"required_result"`
@@ -40,6 +55,9 @@ type ruleFile struct {
 	Retreatments       []*rule `toml:"retreatment"`
 	Backbones          []*rule `toml:"backbone"`
 	Combinations       []*rule `toml:"combination"`
+
+	// pretreatedTerms holds the qualifiers of the fact is_pretreated, and those of Failures.
+	pretreatedTerms []string
 }
 
 // loadRules returns the built-in rules, with each group replaced by its members. The caller must not modify them.
@@ -48,20 +66,29 @@ var loadRules = sync.OnceValue(func() *ruleFile {
 	if err := toml.NewDecoder(strings.NewReader(rulesText)).DisallowUnknownFields().Decode(file); err != nil {
 		panic(fmt.Sprintf("rules.toml: %v", err))
 	}
+	maps.Copy(file.Groups, file.Facts)
 	for _, r := range file.listRules() {
-		for _, names := range [...]*[]string{&r.Drugs, &r.ExceptDrugs, &r.After, &r.Partners, &r.OnlyWith, &r.CancerTypes} {
+		for _, names := range [...]*[]string{&r.Drugs, &r.ExceptDrugs, &r.After, &r.Partners, &r.OnlyWith, &r.CancerTypes, &r.Qualifiers, &r.ExceptQualifiers} {
 			*names = file.expandGroups(*names...)
 		}
 		for _, findings := range r.listFindingSets() {
 			*findings = file.expandFindings(*findings)
 		}
 	}
+	for _, s := range file.Subclasses {
+		s.Drugs, s.compiled = file.expandGroups(s.Drugs...), regexp.MustCompile(`\b(?:`+s.Pattern+`)`)
+		s.class = drug.FindListedDrugs(s.Drugs[0])[0].Class
+	}
+	file.Hotspots, file.pretreatedTerms = file.expandFindings(file.Hotspots), file.expandGroups("is_pretreated")
+	for _, r := range file.Failures {
+		file.pretreatedTerms = append(file.pretreatedTerms, r.Qualifiers...)
+	}
 	return file
 })
 
 // DependsOnQualifier reports whether qualifier can change an assessment for a cancer type with the OncoTree codes of lineage.
 func DependsOnQualifier(lineage []string, qualifier string) bool {
-	return loadRules().FailureQualifiers[qualifier] != "" || hasRuleIn(lineage, func(r *rule) bool {
+	return slices.Contains(loadRules().pretreatedTerms, qualifier) || hasRuleIn(lineage, func(r *rule) bool {
 		return slices.Contains(r.Qualifiers, qualifier) || slices.Contains(r.ExceptQualifiers, qualifier)
 	})
 }
@@ -83,7 +110,7 @@ func hasRuleIn(lineage []string, isMatch func(*rule) bool) bool {
 
 func (f *ruleFile) listRules() []*rule {
 	return slices.Concat(f.Uses, f.ImpliedFindings, f.NegativePredictors, f.RequiredResults, f.Objections, f.Subtypes, f.Equivalents,
-		f.Resistances, f.Orders, f.Retreatments, f.Backbones, f.Combinations)
+		f.Resistances, f.Orders, f.Retreatments, f.Backbones, f.Combinations, f.Failures, f.Cautions)
 }
 
 func (f *ruleFile) expandGroups(names ...string) (expanded []string) {

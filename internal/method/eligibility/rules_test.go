@@ -16,7 +16,7 @@ import (
 // A misspelled name would disable its rule without an error.
 func TestRulesUseOnlyCanonicalNames(t *testing.T) {
 	file, builtin := loadRules(), vocabulary.BuiltinVocabulary()
-	drugNames, qualifiers := slices.Collect(maps.Values(file.FailureQualifiers)), slices.Collect(maps.Keys(file.FailureQualifiers))
+	drugNames, qualifiers := slices.Clone(file.UnrelatedClasses), slices.Clone(file.pretreatedTerms)
 	for _, r := range file.listRules() {
 		drugNames, qualifiers = slices.Concat(drugNames, r.Drugs, r.ExceptDrugs, r.After, r.Partners, r.OnlyWith), slices.Concat(qualifiers, r.Qualifiers, r.ExceptQualifiers)
 		for _, code := range r.CancerTypes {
@@ -32,17 +32,20 @@ func TestRulesUseOnlyCanonicalNames(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range append(drugNames, file.UnrelatedClasses...) {
-		_, isSubclass := file.Subclasses[name]
-		if drugs := drug.FindListedDrugs(name); len(drugs) != 1 || drugs[0].Name != name && !isSubclass {
+	for _, s := range file.Subclasses {
+		drugNames = append(drugNames, s.Drugs...)
+		if name, class := FindSubclass(s.Name); name != s.Name || class != s.class {
+			t.Errorf("subclass %q is read as %q of %q", s.Name, name, class)
+		}
+	}
+	for _, name := range drugNames {
+		if drugs := drug.FindListedDrugs(name); (len(drugs) != 1 || drugs[0].Name != name) && getSubclass(name) == nil {
 			t.Errorf("%q is no generic name or class, and means %v", name, drugs)
 		}
 	}
-	for name, spellings := range file.Subclasses {
-		for _, spelling := range append(spellings, name) {
-			if drugs := drug.FindListedDrugs(spelling); len(drugs) != 1 || !drugs[0].IsUnspecified() {
-				t.Errorf("subclass %q means %v", spelling, drugs)
-			}
+	for _, hotspot := range file.Hotspots {
+		if canonical, err := notation.NormalizeBiomarker(builtin, hotspot.Gene, hotspot.Variant); canonical != hotspot.Biomarker {
+			t.Errorf("hotspot %s has the canonical form %s, error %v", hotspot, canonical, err)
 		}
 	}
 	if _, err := notation.ListQualifiers(builtin, profile.Profile{Qualifiers: qualifiers}, profile.Profile{}); err != nil {
@@ -76,7 +79,7 @@ func TestMembersOfEachClassFitAMemberSet(t *testing.T) {
 }
 
 func TestChangedRulesHaveANewVersion(t *testing.T) {
-	digestsByVersion := map[string]string{"1": "4aabf3fe9ec5ff4c", "2": "7558dc15a2738e32", "3": "41794d435ec401c7", "4": "30a274b3b218adeb", "5": "0cf48c1441765507", "6": "f27c1dd71383761f", "7": "b79dfb9a54a8270a", "8": "0139e2fad77f822d", "9": "38efd90715ee53ff", "10": "91d9e513e8a86e84", "11": "76023491b7c304a9"}
+	digestsByVersion := map[string]string{"1": "4aabf3fe9ec5ff4c", "2": "7558dc15a2738e32", "3": "41794d435ec401c7", "4": "30a274b3b218adeb", "5": "0cf48c1441765507", "6": "f27c1dd71383761f", "7": "b79dfb9a54a8270a", "8": "0139e2fad77f822d", "9": "38efd90715ee53ff", "10": "91d9e513e8a86e84", "11": "76023491b7c304a9", "12": "768ba1c1ad68464c"}
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(rulesText))); digest != digestsByVersion[RulesVersion] {
 		t.Errorf("rules.toml has the digest %s: raise RulesVersion, and add both to digestsByVersion", digest)
 	}
@@ -84,9 +87,13 @@ func TestChangedRulesHaveANewVersion(t *testing.T) {
 
 // A rule is of no use to a clinician who gives its qualifier in the other field.
 func TestQualifiersOfRulesAreReadAmongTheFindings(t *testing.T) {
-	// Another field or the wording of a finding gives these, and the subsites are words of a name.
-	exempt := []string{"stage iv", "ecog 2+", "ecog 3+", "cps under 10", "absence of t790m", "right", "cecum", "ascending", "hepatic flexure"}
-	qualifiers := slices.Collect(maps.Keys(loadRules().FailureQualifiers))
+	// Another field or the wording of a finding gives these, and the subsites and the others are words of a name.
+	exempt := []string{
+		"stage iv", "ecog 2+", "ecog 3+", "fourth or later line", "cps under 10", "absence of t790m", "low positive", "weak positive", "weakly positive", "weak", "faint",
+		"right", "proximal", "cecum", "ascending", "hepatic flexure", "transverse",
+		"treated", "widespread", "early", "nonmuscle invasive", "pediatric", "childhood", "double-hit", "triple-hit",
+	}
+	qualifiers := slices.Clone(loadRules().pretreatedTerms)
 	for _, r := range loadRules().listRules() {
 		qualifiers = slices.Concat(qualifiers, r.Qualifiers, r.ExceptQualifiers)
 	}

@@ -13,19 +13,20 @@ const remainderNote = "It holds every course that matches no listed regimen, so 
 
 // regimenRules is shared by the copies of a row. once sets the fields after it.
 type regimenRules struct {
-	slotTargetGenes [][]string
-	once            sync.Once
-	components      []component
-	drugs           []drug.Drug
-	drugNames       []string
+	slotTargetGenes                [][]string
+	optionalTerms                  [][]drug.Drug
+	once                           sync.Once
+	components, optionalComponents []component
+	drugs                          []drug.Drug
+	drugNames                      []string
 }
 
 // NewRegimen returns the row whose courses have a drug of each of slots. Each slot must name a drug, and
-// slotTargetGenes holds the target genes of each.
-func NewRegimen(name string, slots [][]drug.Drug, slotTargetGenes [][]string) Therapy {
+// slotTargetGenes holds the target genes of each. A course can also have the drugs of optionalTerms.
+func NewRegimen(name string, slots [][]drug.Drug, slotTargetGenes [][]string, optionalTerms ...[]drug.Drug) Therapy {
 	return Therapy{
 		Name: name, Slots: slots, TargetGenes: slices.Compact(slices.Sorted(slices.Values(slices.Concat(slotTargetGenes...)))),
-		regimen: &regimenRules{slotTargetGenes: slotTargetGenes},
+		regimen: &regimenRules{slotTargetGenes: slotTargetGenes, optionalTerms: optionalTerms},
 	}
 }
 
@@ -42,10 +43,12 @@ func (t Therapy) loadRegimenRules() *regimenRules {
 	r := t.regimen
 	r.once.Do(func() {
 		for index, slot := range t.Slots {
-			c := component{members: slices.DeleteFunc(slices.Clone(slot), drug.Drug.IsUnspecified), isSlot: true}
-			c.bindBuiltinRules()
+			c := newSlot(slot)
 			c.addTargetGenes(Therapy{TargetGenes: r.slotTargetGenes[index]})
 			r.components, r.drugs = append(r.components, c), append(r.drugs, c.members...)
+		}
+		for _, term := range r.optionalTerms {
+			r.optionalComponents = append(r.optionalComponents, newSlot(term))
 		}
 		for _, d := range r.drugs {
 			r.drugNames = append(r.drugNames, d.Name)
@@ -55,10 +58,16 @@ func (t Therapy) loadRegimenRules() *regimenRules {
 	return r
 }
 
+func newSlot(drugs []drug.Drug) component {
+	c := component{members: slices.DeleteFunc(slices.Clone(drugs), drug.Drug.IsUnspecified), isSlot: true}
+	c.bindBuiltinRules()
+	return c
+}
+
 // setSlotRequirement corrects what setRequirement has decided for a targeted slot.
 func (e *evaluation) setSlotRequirement(assessment *Assessment, hasFailedClass bool) {
 	isUsualSuccessor := func(order boundRule) bool {
-		followsFailure := slices.ContainsFunc(e.patient.failedDrugs, func(d drug.Drug) bool { return namesDrug(order.After, d) })
+		followsFailure := slices.ContainsFunc(e.patient.failedDrugs, func(d drug.Drug) bool { return namesPrior(order.After, d) })
 		return !order.NeedsOwnRow && followsFailure && e.findSuccessors(order) != 0
 	}
 	switch {

@@ -51,6 +51,9 @@ type Therapy struct {
 	// RegimenLists is set by a definition. Without it, no objection with IsUnlisted holds.
 	RegimenLists RegimenLists `json:"-"`
 
+	// FilesDigest is empty, or identifies the network's own files on which an assessment depends.
+	FilesDigest string `json:"-"`
+
 	cache *componentCache
 }
 
@@ -58,6 +61,8 @@ type Therapy struct {
 type RegimenLists interface {
 	// OmitsClass reports whether cancerType has a list other than the general one, and no regimen of it has a drug of class.
 	OmitsClass(cancerType, class string) bool
+	// ListRegimens returns the rows of the list of cancerType, without OtherName. The caller must not modify them.
+	ListRegimens(cancerType string) []Therapy
 }
 
 // componentCache is shared by the copies of a therapy. once sets components.

@@ -24,6 +24,7 @@ const (
 	WarningAmbiguousCode           = "ambiguous_code"
 	WarningNoTargetedTherapy       = "no_targeted_therapy"
 	WarningUnlistedStandard        = "unlisted_standard"
+	WarningCaution                 = "caution"
 	WarningPrerequisiteNotMet      = "prerequisite_not_met"
 	WarningPrerequisiteUnconfirmed = "prerequisite_unconfirmed"
 )
@@ -74,8 +75,11 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		})
 	})
 	for _, b := range slices.CompactFunc(untargeted, func(a, b profile.Biomarker) bool { return a.Gene == b.Gene }) {
-		warnings = append(warnings, profile.Warning{Code: WarningNoTargetedTherapy, Gene: b.Gene, Message: fmt.Sprintf(
-			"None of the compared therapies targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)})
+		message := fmt.Sprintf("None of the compared therapies targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)
+		if name := subject.findRegimenFor(b); name != "" {
+			message = fmt.Sprintf("None of the drug classes in this answer targets %s. A comparison of regimens includes %s.", b.Gene, name)
+		}
+		warnings = append(warnings, profile.Warning{Code: WarningNoTargetedTherapy, Gene: b.Gene, Message: message})
 	}
 	if code := p.GetPatientCancerType(); notation.IsAmbiguousCode(code) && slices.Contains(subject.lineage, code) {
 		warnings = append(warnings, profile.Warning{Code: WarningAmbiguousCode, Message: fmt.Sprintf(
@@ -97,10 +101,14 @@ func isAboutPatient(b profile.Biomarker) bool {
 // listUnlistedStandards returns a warning for each of findings, which select no therapy of the network, that has an untried standard of care.
 func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings []profile.Warning) {
 	for _, finding := range findings {
-		if p.hasUntriedStandard(finding) {
-			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: fmt.Sprintf(
-				"%s has a standard therapy that this network does not compare.", finding)})
+		if !p.hasUntriedStandard(finding) {
+			continue
 		}
+		message := fmt.Sprintf("%s has a standard therapy that this network does not compare.", finding)
+		if name := p.findRegimenFor(finding); name != "" {
+			message = fmt.Sprintf("%s has a standard therapy, such as %s, that only a comparison of regimens includes.", finding, name)
+		}
+		warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: message})
 	}
 	return warnings
 }
@@ -115,28 +123,28 @@ func FindEscalationWarnings(p profile.Profile, therapies []Therapy, shownNames [
 // A finding in the context counts too, because broadening matches a variant by its class.
 func (p *patient) listUnrankedStandards(therapies []Therapy, rankedNames []string, absence string) (warnings []profile.Warning) {
 	for _, finding := range p.findings {
-		if message := p.describeUnrankedStandard(finding, therapies, rankedNames, absence); message != "" {
-			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: message})
+		if name, message := p.describeUnrankedStandard(finding, therapies, rankedNames, absence); message != "" {
+			warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Therapy: name, Gene: finding.Gene, Message: message})
 		}
 	}
 	return warnings
 }
 
-// describeUnrankedStandard returns "" if one of rankedNames is for finding. Otherwise it names a standard therapy for finding
-// that the rules allow, or else one that is not ranked because it is maintenance.
-func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies []Therapy, rankedNames []string, absence string) string {
+// describeUnrankedStandard returns no message if one of rankedNames is for finding. Otherwise the message names allowedName, a standard
+// therapy for finding that the rules allow, or else one that is not ranked because it is maintenance.
+func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies []Therapy, rankedNames []string, absence string) (allowedName, message string) {
 	canBeStandard := func(use *rule) bool { return p.isUntriedStandard(use) && use.canNameFinding(finding, p.findings) }
 	if !slices.ContainsFunc(loadRules().Uses, canBeStandard) {
-		return ""
+		return "", ""
 	}
-	var allowedName, maintenanceName string
+	var maintenanceName string
 	for index := range therapies {
 		name, components := therapies[index].Name, therapies[index].evaluateComponents(p)
 		selected, isSelected := findFirst(components, func(e evaluation) bool { return e.isSelectedBy(finding) })
 		switch {
 		case !isSelected:
 		case slices.Contains(rankedNames, name):
-			return ""
+			return "", ""
 		case assessRegimen(components).Standing == StandingTargeted:
 			allowedName = cmp.Or(allowedName, name)
 		case selected.isMaintenance():
@@ -145,16 +153,31 @@ func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies 
 	}
 	switch {
 	case allowedName != "" && p.hasUntriedStandard(finding):
-		return fmt.Sprintf("%s has a standard therapy, such as %s, and %s.", finding, allowedName, absence)
+		return allowedName, fmt.Sprintf("%s has a standard therapy, such as %s, and %s.", finding, allowedName, absence)
 	case allowedName == "" && maintenanceName != "":
-		return fmt.Sprintf("With %s, %s can follow a response as maintenance, which this answer does not compare.", finding, maintenanceName)
+		return "", fmt.Sprintf("With %s, %s can follow a response as maintenance, which this answer does not compare.", finding, maintenanceName)
 	}
-	return ""
+	return "", ""
+}
+
+// findRegimenFor returns the first listed regimen that the rules allow for finding, if the rows of p are classes. Otherwise it returns "".
+func (p *patient) findRegimenFor(finding profile.Biomarker) string {
+	if p.IsRegimenLevel() || len(p.therapies) == 0 || p.therapies[0].RegimenLists == nil {
+		return ""
+	}
+	hasUse := func(c component) bool {
+		return slices.ContainsFunc(c.uses, func(use boundRule) bool { return use.namesFinding(finding) })
+	}
+	row, _ := findFirst(p.therapies[0].RegimenLists.ListRegimens(p.CancerType), func(row Therapy) bool {
+		return slices.ContainsFunc(row.listComponents(), hasUse) && assessRegimen(row.evaluateComponents(p)).Standing == StandingTargeted
+	})
+	return row.Name
 }
 
 // isUntriedStandard reports whether use is a standard of care in the cancer type of p, and has not failed.
 func (p *patient) isUntriedStandard(use *rule) bool {
-	return use.IsPreferred && use.containsType(p) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
+	isStandard := use.IsPreferred || use.IsLaterStandard && use.meetsConditions(p)
+	return isStandard && use.containsType(p) && !slices.ContainsFunc(p.failedDrugs, use.coversDrug)
 }
 
 // hasUntriedStandard reports whether finding selects a standard of care that has not failed for p.

@@ -58,7 +58,12 @@ func TestIndependentCorpusOfDrugs(t *testing.T) {
 	definition := definition.Definition{Vocabulary: vocabulary.BuiltinVocabulary(), Therapies: therapies}
 	checkIndependentCorpus(t, "independent_drugs.txt", func(text string) ([]string, bool) {
 		names, err := definition.ParsePriorTherapy(text)
-		// The corpus labels a drug by its class, where that is a therapy.
+		// The corpus labels a drug by its class, where that is a therapy. It has no label for a setting or a generation.
+		for index, name := range names {
+			if drugs := drug.ParseNames(name); drug.FindListedDrugs(name) == nil && len(drugs) == 1 {
+				names[index] = drugs[0].Class
+			}
+		}
 		isInListedClass := func(name string) bool {
 			drugs := drug.FindListedDrugs(name)
 			return len(drugs) == 1 && drugs[0].Class != name && slices.Contains(names, drugs[0].Class)

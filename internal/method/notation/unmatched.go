@@ -2,6 +2,7 @@ package notation
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,9 +26,10 @@ const (
 	fractionTerm       = "allele frequency"
 	copyNumberTerm     = "copy number"
 	noMutationTerm     = "absence of a mutation"
-	// The clinical rules read these two.
-	noT790MTerm = "absence of t790m"
-	lowCPSTerm  = "cps under 10"
+	// The clinical rules read these three.
+	lowStainTerm = "low positive"
+	noT790MTerm  = "absence of t790m"
+	lowCPSTerm   = "cps under 10"
 )
 
 var (
@@ -83,6 +85,9 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	}
 	return tables
 })
+
+// ListTerms returns, sorted, every term that a profile's qualifiers can have.
+func ListTerms() []string { return slices.Sorted(maps.Keys(loadQualifierTables().terms)) }
 
 // ListQualifiers returns, sorted, input.Qualifiers and the terms for what the other fields of input state
 // beyond canonical, its canonical form. It returns a *profile.FieldError for a qualifier that is no term.
@@ -248,6 +253,9 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 		scanner := tokenizer{vocabulary: v, onPhrase: addPhrase}
 		_ = scanner.scanText(current.text) // it continues after an unknown word, which ParseFindings reports
 		terms = append(terms, listMeasurementTerms(scanner.tokens)...)
+		if statesLowEstrogenReceptor(scanner.tokens) {
+			terms = append(terms, lowStainTerm)
+		}
 		if deniesOnlyMutation(scanner.tokens) && profile.MutationClassGenes[scanner.lastGene] {
 			terms = append(terms, noMutationTerm)
 		}
@@ -256,6 +264,18 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 		}
 	}
 	return terms
+}
+
+// statesLowEstrogenReceptor reports whether the tokens between ER and the next gene give a low level, or 1 to 10% of the cells.
+func statesLowEstrogenReceptor(tokens []token) bool {
+	isAboutReceptor := false
+	return slices.ContainsFunc(tokens, func(t token) bool {
+		if t.kind == geneToken {
+			isAboutReceptor = t.value == "ER"
+		}
+		isLowShare := t.kind == numberToken && t.value == "%" && t.lower >= 1 && t.upper <= 10
+		return isAboutReceptor && (isLowShare || t.kind == resultToken && t.value == "low")
+	})
 }
 
 var t790m = profile.Biomarker{Gene: "EGFR", Variant: "T790M"}

@@ -239,6 +239,7 @@ func (f *file) parseRegimen(text string) (row eligibility.Therapy, optional []dr
 		terms = name
 	}
 	var requiredTerms []string
+	var optionalTerms [][]drug.Drug
 	for term := range strings.SplitSeq(terms, "+") {
 		term = strings.TrimSpace(term)
 		isOptional := strings.HasPrefix(term, "[") && strings.HasSuffix(term, "]")
@@ -252,7 +253,7 @@ func (f *file) parseRegimen(text string) (row eligibility.Therapy, optional []dr
 		case strings.ContainsAny(term, "[]"):
 			return row, nil, errors.New("write each optional term in its own pair of brackets")
 		case isOptional:
-			optional = append(optional, drugs...)
+			optionalTerms = append(optionalTerms, drugs)
 		case len(drugs) == 0 || len(drugs) > maxSlotSize || len(row.Slots) == maxSlotCount:
 			return row, nil, fmt.Errorf("expected at most %d terms, each of 1 to %d drugs", maxSlotCount, maxSlotSize)
 		case slices.ContainsFunc(slices.Concat(row.Slots...), func(d drug.Drug) bool { return slices.Contains(drugs, d) }):
@@ -264,8 +265,8 @@ func (f *file) parseRegimen(text string) (row eligibility.Therapy, optional []dr
 	if !isNamed {
 		name = strings.Join(requiredTerms, " + ")
 	}
-	row = eligibility.NewRegimen(strings.TrimSpace(name), row.Slots, f.listTargetGenes(row.Slots))
-	return row, optional, checkRow(row)
+	row = eligibility.NewRegimen(strings.TrimSpace(name), row.Slots, f.listTargetGenes(row.Slots), optionalTerms...)
+	return row, slices.Concat(optionalTerms...), checkRow(row)
 }
 
 func checkRow(row eligibility.Therapy) error {

@@ -31,13 +31,13 @@ func readEscalation(t *testing.T, stated profile.Profile) client.Answer {
 }
 
 // Clients show the sentences after the first as cautions, apart from the sentence that names the therapy.
-func TestKnownIssueContraindicationNamesNoTherapy(t *testing.T) {
+func TestContraindicationNamesItsTherapy(t *testing.T) {
 	stated := profile.Profile{CancerType: "IDC", Biomarkers: profile.SplitBiomarkers("ERBB2:amp"), Qualifiers: []string{"reduced lvef"}}
 	_, cautions, _ := strings.Cut(readEscalation(t, stated).Headline, ". ")
-	require.KnownIssue(t, strings.HasPrefix(cautions, "It is not for patients with an ejection fraction under 50%"), false, true)
+	require.Equal(t, strings.HasPrefix(cautions, "her2_therapy is not for patients with an ejection fraction under 50%"), true)
 }
 
-func TestKnownIssueEscalationOmitsAStandardTherapy(t *testing.T) {
+func TestEscalationNamesAStandardOfALaterLine(t *testing.T) {
 	for drugName, stated := range map[string]profile.Profile{
 		"alpelisib":    {CancerType: "IDC", Biomarkers: profile.SplitBiomarkers("ER:positive PIK3CA:H1047R"), PriorTherapies: []string{"letrozole", "palbociclib"}},
 		"mirvetuximab": {CancerType: "HGSOC", Biomarkers: profile.SplitBiomarkers("FOLR1:high"), Qualifiers: []string{"platinum resistant"}},
@@ -45,7 +45,7 @@ func TestKnownIssueEscalationOmitsAStandardTherapy(t *testing.T) {
 		t.Run(drugName, func(t *testing.T) {
 			stated.TherapyLevel = profile.LevelRegimen
 			escalation := readEscalation(t, stated)
-			require.KnownIssue(t, strings.Contains(fmt.Sprint(escalation.Headline, escalation.Warnings), drugName), true, false)
+			require.Equal(t, strings.Contains(fmt.Sprint(escalation.Headline, escalation.Warnings), drugName), true)
 		})
 	}
 }

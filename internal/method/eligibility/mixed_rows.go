@@ -1,0 +1,161 @@
+package eligibility
+
+import (
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/drug"
+)
+
+// A row can count the courses of several drugs or regimens. This file finds those that the patient cannot have, although the counted patients could.
+
+const regimenAdvice = "; a comparison of regimens separates them"
+
+// getCohort returns what the rules know of the counted patients, who share only the matched fields with p.
+func (p *patient) getCohort() *patient {
+	if p.cohort == nil {
+		matched := p.Profile
+		matched.Context, matched.PriorTherapies, matched.Qualifiers = nil, nil, nil
+		p.cohort = newPatient(matched, p.therapies)
+	}
+	return p.cohort
+}
+
+// listBarredDrugs returns the drugs of a class whose courses the row can count, and that the patient has had or that a negative predictor bars.
+func (e *evaluation) listBarredDrugs(predicted memberSet) []string {
+	isOfClass := func(prior drug.Drug) bool { return prior.Class == e.members[0].Class }
+	if predicted == 0 && !slices.ContainsFunc(e.patient.failedDrugs, isOfClass) {
+		return nil
+	}
+	counted := *e
+	counted.patient = e.patient.getCohort()
+	absent, _ := counted.findFailedMembers()
+	absentByPredictor, _ := counted.findPredictedMembers(e.getAllMembers())
+	present := e.getAllMembers() &^ absent &^ absentByPredictor
+	names := e.listMemberNames(predicted & present & e.getIndicatedMembers())
+	for _, prior := range e.patient.failedDrugs {
+		given := e.findMembers(func(member drug.Drug) bool { return canBe(prior, member) })
+		if given == 0 { // the first member stands for the drugs that no rule names
+			given = 1
+		}
+		isRelated := isOfClass(prior) && !slices.Contains(loadRules().UnrelatedClasses, prior.Class)
+		if isRelated && given&present != 0 && !slices.Contains(names, prior.Name) {
+			names = append(names, prior.Name)
+		}
+	}
+	return names
+}
+
+// restrictMixedRow objects to a class with barred members. The members of a slot are interchangeable, so a caution names the available ones.
+func (e *evaluation) restrictMixedRow(assessment *Assessment, available, predicted memberSet) {
+	switch unavailable := e.getIndicatedMembers() &^ available; {
+	case e.isClass():
+		if names := e.listBarredDrugs(predicted); len(names) > 0 {
+			assessment.Objection = "its results include " + joinAlternatives(names) + ", which this patient cannot have" + regimenAdvice
+		}
+	case unavailable == 0:
+	case e.describeExclusion() != "":
+		assessment.appendCaution(e.describeExclusion())
+	case assessment.RequiredFor == "": // otherwise the headline has the note, which names them
+		assessment.appendCaution(fmt.Sprintf("Only %s suits this patient, and the results also include %s.", e.joinMemberNames(available), e.joinMemberNames(unavailable)))
+	}
+}
+
+// cautionAboutOptionalDrugs names each optional drug of the regimen t that has failed, or that a negative predictor bars.
+func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) {
+	for _, optional := range t.loadRegimenRules().optionalComponents {
+		e := evaluation{component: optional, therapy: t, patient: p}
+		predicted, note := e.findPredictedMembers(e.getAllMembers())
+		if predicted == 0 && !e.isBackbone() {
+			predicted, note = e.findMembers(func(member drug.Drug) bool { return slices.Contains(p.failedDrugs, member) }), failedNote
+		}
+		if predicted != 0 {
+			assessment.appendCaution(fmt.Sprintf("Its results include courses with %s, which must be omitted. %s", joinAlternatives(e.listMemberNames(predicted)), note))
+		}
+	}
+}
+
+// restrictHiddenRegimens finds the listed regimens that are barred for p by a drug that is no barred one of therapies, so that no packet reports it
+// as a partner. Each therapy with a drug of such a regimen gets a caution, or an objection if no other listed regimen with it suits p.
+func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *patient) {
+	if len(therapies) == 0 || therapies[0].RegimenLists == nil || len(p.failedDrugs)+len(p.Qualifiers)+len(p.Context) == 0 {
+		return
+	}
+	rows := therapies[0].RegimenLists.ListRegimens(p.GetPatientCancerType())
+	var barredDrugs []drug.Drug
+	for index := range therapies {
+		if drugs := therapies[index].listDrugs(); len(drugs) == 1 && assessments[index].Standing.IsBarred() {
+			barredDrugs = append(barredDrugs, drugs[0])
+		}
+	}
+	notes := make([]string, len(rows))
+	for index := range rows {
+		notes[index] = rows[index].describeHiddenBar(p, barredDrugs)
+	}
+	for index := range therapies {
+		if assessment := &assessments[index]; assessment.canRank() && assessment.Objection == "" {
+			therapies[index].restrictByRegimens(assessment, p, rows, notes)
+		}
+	}
+}
+
+// describeHiddenBar returns the note of the regimen t if it is barred for p alone, and by none of reportedDrugs. Otherwise it returns "".
+func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []drug.Drug) string {
+	isReported := func(c component) bool {
+		e := evaluation{component: c, therapy: t, patient: p}
+		return slices.ContainsFunc(reportedDrugs, func(d drug.Drug) bool { return canBe(d, c.members[0]) }) && !e.isBackbone()
+	}
+	// restrictMixedRow deals with the rows of one term.
+	if len(t.Slots) < 2 || !slices.ContainsFunc(t.listComponents(), p.canBar) || slices.ContainsFunc(t.listComponents(), isReported) {
+		return ""
+	}
+	assessment := assessRegimen(t.evaluateComponents(p))
+	if !assessment.Standing.IsBarred() {
+		return ""
+	}
+	// The counted patients can have had a target that is not matched.
+	if counted := assessRegimen(t.evaluateComponents(p.getCohort())).Standing; !counted.IsRankable() && counted != StandingOffTarget {
+		return ""
+	}
+	return assessment.Note
+}
+
+// canBar reports whether a failure or a condition of p concerns c. It is much faster than an assessment.
+func (p *patient) canBar(c component) bool {
+	hasFailedClass := slices.ContainsFunc(p.failedDrugs, func(prior drug.Drug) bool { return prior.Class == c.members[0].Class })
+	return hasFailedClass || slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool {
+		return slices.ContainsFunc(r.Qualifiers, p.hasQualifier) || len(r.Findings) > 0 && slices.ContainsFunc(p.Context, r.namesFinding)
+	})
+}
+
+// restrictByRegimens applies notes, the result of describeHiddenBar for each of rows, to the therapy t.
+func (t *Therapy) restrictByRegimens(assessment *Assessment, p *patient, rows []Therapy, notes []string) {
+	const maxNameCount = 3
+	drugs := t.listDrugs()
+	hasTherapy := func(row Therapy) bool {
+		return len(drugs) == 1 && slices.ContainsFunc(row.listDrugs(), func(d drug.Drug) bool { return canBe(drugs[0], d) })
+	}
+	var names []string
+	var firstNote string
+	for index, row := range rows {
+		if notes[index] != "" && len(names) < maxNameCount && hasTherapy(row) {
+			if names = append(names, row.Name); firstNote == "" {
+				firstNote = notes[index]
+			}
+		}
+	}
+	isSuitable := func(row Therapy) bool {
+		if !hasTherapy(row) {
+			return false
+		}
+		regimen := assessRegimen(row.evaluateComponents(p))
+		return regimen.canRank()
+	}
+	switch {
+	case len(names) == 0:
+	case slices.ContainsFunc(rows, isSuitable):
+		assessment.appendCaution(fmt.Sprintf("Its results can include %s, which this patient cannot have%s. %s", joinAlternatives(names), regimenAdvice, firstNote))
+	default:
+		assessment.Objection = "it is given in regimens that this patient cannot have, such as " + names[0]
+	}
+}
