@@ -90,7 +90,7 @@ func listFurtherWarnings(answer, first *client.Answer) (messages []string) {
 func newComparisonCell(row *ViewRow) ComparisonCell {
 	standing := "rank " + row.RankText
 	if row.Reason == "failed" {
-		standing = "already failed"
+		standing = "barred by a prior therapy"
 	} else if row.RankText == "" {
 		standing = "not ranked"
 	}

@@ -17,8 +17,10 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/suggestion"
+	"tolvera.example/oncopool/internal/method/tally"
 )
 
 const idSeparator = ":"
@@ -130,6 +132,8 @@ type builder struct {
 	fetch Fetch
 	// stepResults holds the result of each of Steps.
 	stepResults []*Result
+	// laterSteps holds the relaxations after the last one that broadenProfile has fetched.
+	laterSteps []definition.Relaxation
 	// endpointFetches is keyed by the id of the query that they repeat.
 	endpointFetches map[string]*endpointFetch
 }
@@ -166,11 +170,13 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	b.Exact.CancerTypeName = request.Interpretation.CancerTypeName
 	b.startEndpoints(ctx, b.Exact.Answer.QueryID, b.Exact.profile)
 	b.broadenProfile(ctx)
+	b.searchStandard(ctx)
 	if b.Broader != nil {
 		b.fetchEndpoints(ctx, b.Broader)
 	}
 	if b.Broader != nil && isUnconfirmedBy(b.Exact.Answer, b.Broader.Answer) {
-		b.Notes = append(b.Notes, "The exact profile's suggestion rests on few patients, and the broader answer does not confirm it. Rely on the broader answer.")
+		const doubt = "The exact profile's suggestion rests on few patients, and the broader answer does not confirm it. Rely on the broader answer."
+		b.Notes, b.Exact.View.Caveats = append(b.Notes, doubt), slices.Insert(b.Exact.View.Caveats, 0, doubt)
 	}
 	b.fetchEndpoints(ctx, b.Exact)
 	if b.Broader == nil && !b.Exact.hasFigures() {
@@ -201,8 +207,19 @@ func selectFullProfile(submitted client.Profile, answer *client.Answer) client.P
 
 // hasUnheardEvidence reports whether answer escalates because of sites that were not heard. Their patients exist, so broadening would hide them.
 func hasUnheardEvidence(answer *client.Answer) bool {
+	couldHaveEnoughSites := len(answer.Included)+len(listUnheardHolders(answer)) >= tally.MinContributingSites
 	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
-		return reason != "too_few_sites" && reason != "too_few_patients" && reason != "no_clear_benefit"
+		if reason == "too_few_sites" {
+			return couldHaveEnoughSites
+		}
+		return reason != "too_few_patients" && reason != "no_clear_benefit"
+	})
+}
+
+// listUnheardHolders returns the missing and refusing sites of answer that may hold matching patients, other than duplicates.
+func listUnheardHolders(answer *client.Answer) []client.UnheardSite {
+	return slices.DeleteFunc(slices.Concat(answer.Missing, answer.Refused), func(site client.UnheardSite) bool {
+		return !site.MayHoldCases || site.Reason == evidence.ReasonDuplicate.String()
 	})
 }
 
@@ -220,6 +237,7 @@ func (b *builder) needsMorePatients() bool {
 // broadenProfile stops at the first rankable therapy. Going on to the first suggestion would select a chance result.
 // If no step has one, it keeps the first figures.
 func (b *builder) broadenProfile(ctx context.Context) {
+	b.laterSteps = b.Interpretation.Relaxations
 	if awaitsImports(b.Exact.Answer) {
 		b.Notes = append(b.Notes, "Too many sites cannot match an earlier therapy or the performance status now. After an upgrade, each needs a new import for that.")
 	} else if !b.needsMorePatients() || lacksEndpoint(b.Exact.Answer) {
@@ -230,20 +248,18 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		if lacksDimension(answer, step.Profile) {
 			continue
 		}
-		result, err := b.fetchStep(ctx, step)
-		if err != nil {
-			b.recordFailure("The query with "+strings.Join(step.Changes, ", "), err)
+		result := b.takeStep(ctx, step)
+		if result == nil {
 			return
 		}
-		answer = result.Answer
-		isUnrepresentative := isDominatedByOtherTarget(result, b.Interpretation.Relaxations[index+1:])
+		answer, b.laterSteps = result.Answer, b.Interpretation.Relaxations[index+1:]
+		isUnrepresentative := isDominatedByOtherTarget(result, b.laterSteps)
 		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer) && !isUnrepresentative
-		b.stepResults = append(b.stepResults, result)
 		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
 		if isRankable || hasFirstFigures {
 			b.Broader, canClosestRank = result, isRankable
 		}
-		if isRankable && !isThinnedByTestResult(result, b.Interpretation.Relaxations[index+1:]) {
+		if isRankable && !isThinnedByTestResult(result, b.laterSteps) {
 			return
 		}
 		if hasUnheardEvidence(answer) && !awaitsImports(answer) {
@@ -262,6 +278,18 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if len(b.Interpretation.Profile.Biomarkers) > 1 && !slices.ContainsFunc(b.Interpretation.Relaxations, hasOneFinding) {
 		b.Notes = append(b.Notes, "Few patients have both findings. Try matching only one.")
 	}
+}
+
+// takeStep adds the result of step to stepResults. After a failure, it records that and returns nil.
+func (b *builder) takeStep(ctx context.Context, step definition.Relaxation) *Result {
+	result, err := b.fetchStep(ctx, step)
+	if err != nil {
+		b.recordFailure("The query with "+strings.Join(step.Changes, ", "), err)
+		b.laterSteps = nil
+		return nil
+	}
+	b.stepResults = append(b.stepResults, result)
+	return result
 }
 
 func (b *builder) fetchStep(ctx context.Context, step definition.Relaxation) (*Result, error) {
@@ -318,7 +346,7 @@ func isAmple(row client.RankedTherapy) bool { return row.PatientCount >= amplePa
 func (b *builder) isThinnedByPassenger() bool {
 	exact, steps := b.Exact.Answer, b.Interpretation.Relaxations
 	hasPassenger := len(exact.Profile.Context) > 0 && len(steps) > 0 && steps[0].Name == definition.RelaxationNoPassenger
-	return hasPassenger && !slices.ContainsFunc(slices.Concat(exact.Ranking, exact.Unranked), isAmple)
+	return hasPassenger && !slices.ContainsFunc(listRows(exact), isAmple)
 }
 
 // thinPatientCount is the size of a row whose 95% interval is about 14 points to either side.
@@ -331,7 +359,7 @@ func isThinnedByTestResult(result *Result, laterSteps []definition.Relaxation) b
 		return false
 	}
 	// Regimens divide the patients among more rows than classes do.
-	next, rows := laterSteps[0].Profile, slices.Concat(result.Answer.Ranking, result.Answer.Unranked)
+	next, rows := laterSteps[0].Profile, listRows(result.Answer)
 	isLarge := func(row client.RankedTherapy) bool { return row.PatientCount >= thinPatientCount }
 	return next.IsRegimenLevel() && len(next.Biomarkers) > 0 && !slices.ContainsFunc(rows, isLarge)
 }

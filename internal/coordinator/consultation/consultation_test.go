@@ -114,15 +114,15 @@ func TestBroadeningWithoutFiguresTriesTheOtherEndpoints(t *testing.T) {
 }
 
 func TestSummaryShowsContextAndTheNextAction(t *testing.T) {
-	tumor := client.Profile{Biomarkers: []client.Biomarker{{Gene: "BRAF"}, {Gene: "KRAS"}}, Context: []client.Biomarker{{Gene: "TP53"}}}
+	tumor := client.Profile{CancerType: "BREAST", Biomarkers: profile.SplitBiomarkers("ER:negative PIK3CA:H1047R"), Context: profile.SplitBiomarkers("ERBB2:negative TP53")}
 	for outcome, expected := range map[string]string{"too_few_sites": "matching only one", "no_clear_benefit": "expert review", "site_coverage": "Ask again", "taxane": ""} {
-		summary := buildForProfile(t, tumor, map[string]string{"q": outcome}, false).Summary
+		summary := buildForProfile(t, tumor, map[string]string{"q": outcome, "q:one_finding": outcome}, false).Summary
 		for _, action := range []string{"matching only one", "expert review", "Ask again"} {
 			if strings.Contains(summary.Cautions, action) != (action == expected) {
 				t.Errorf("%s: the cautions are %q, expected only the action %q", outcome, summary.Cautions, expected)
 			}
 		}
-		if !strings.HasSuffix(summary.Profile, "not matched: TP53") {
+		if !strings.HasSuffix(summary.Profile, "not matched: ERBB2:negative TP53") {
 			t.Errorf("%s: the profile %q lacks the context", outcome, summary.Profile)
 		}
 	}

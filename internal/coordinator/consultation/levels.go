@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
@@ -58,7 +59,7 @@ func (b *builder) startClassLevel(ctx context.Context, queryID string, tumor cli
 		}
 		result := newResult(shown)
 		result.OtherLevelID = other.answer.QueryID
-		if !result.View.HasFigures() { // only an answer by class is shown without figures
+		if !result.View.HasFigures() && shown.answer == classes.answer {
 			result.regimens = newResult(regimens)
 		}
 		return result
@@ -89,10 +90,14 @@ func FetchShownAnswer(ctx context.Context, exact *client.Answer, fetch Fetch) (*
 	return classes, err
 }
 
-// prefersRegimens reads no outcome, so the choice cannot select a chance result.
+// prefersRegimens reads an outcome only to withdraw a suggestion by class, so the choice cannot select a chance result.
 func prefersRegimens(regimens, classes *client.Answer) bool {
+	restsOnBarredRegimens := func(class string) bool { return hasMostlyBarredCourses(regimens, class) }
+	if hidesUnheardHolder(regimens, classes) || slices.ContainsFunc(classes.LeadingSet, restsOnBarredRegimens) {
+		return true
+	}
 	var listedCount, otherCount, largestSuitableCount int
-	for _, row := range slices.Concat(regimens.Ranking, regimens.Unranked) {
+	for _, row := range listRows(regimens) {
 		if row.Therapy == eligibility.OtherName {
 			otherCount = row.PatientCount
 			continue
@@ -105,6 +110,31 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 	isAmple := largestSuitableCount >= minRegimenPatientCount && listedCount > otherCount
 	canClassesRank := hasEnoughPatients(classes) && answertext.HasRankableTherapy(classes)
 	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
+}
+
+// hidesUnheardHolder reports whether regimens escalates for a site that has no packet in classes either, and that can count regimens.
+// The drugs of that site may be in no class, so classes need not even list it as a holder.
+func hidesUnheardHolder(regimens, classes *client.Answer) bool {
+	return hasUnheardEvidence(regimens) && slices.ContainsFunc(listUnheardHolders(regimens), func(holder client.UnheardSite) bool {
+		return !needsImport(holder) && !slices.ContainsFunc(classes.Included, func(site client.IncludedSite) bool { return site.Site == holder.Site })
+	})
+}
+
+// hasMostlyBarredCourses reports whether over half of the courses with class in regimens are in rows that the patient cannot have.
+func hasMostlyBarredCourses(regimens *client.Answer, class string) bool {
+	isOfClass := func(name string) bool {
+		return slices.ContainsFunc(drug.FindListedDrugs(name), func(d drug.Drug) bool { return d.BelongsTo(class) })
+	}
+	var barredCount, courseCount int
+	for _, row := range listRows(regimens) {
+		if !slices.ContainsFunc(row.Drugs, isOfClass) {
+			continue
+		}
+		if courseCount += row.PatientCount; eligibility.Standing(row.Reason).IsBarred() {
+			barredCount += row.PatientCount
+		}
+	}
+	return 2*barredCount > courseCount
 }
 
 func prefersRegimensForAnyEndpoint(regimens, classes endpointAnswers) bool {
@@ -128,10 +158,14 @@ func lacksDimension(answer *client.Answer, step client.Profile) bool {
 func awaitsImports(answer *client.Answer) bool {
 	unavailableCount := 0
 	for _, site := range answer.Missing {
-		if site.Reason == evidence.ReasonUnavailable.String() {
+		if needsImport(site) {
 			unavailableCount++
 		}
 	}
 	hasCriterion := !answer.Profile.IsRegimenLevel() && answer.Profile.After+answer.Profile.ECOG != ""
 	return hasCriterion && hasUnheardEvidence(answer) && 2*unavailableCount > len(answer.Missing)
+}
+
+func needsImport(site client.UnheardSite) bool {
+	return site.Reason == evidence.ReasonUnavailable.String()
 }

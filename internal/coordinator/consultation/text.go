@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -87,7 +88,8 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 // WriteText writes the consultation for a terminal.
 func (c *Consultation) WriteText(writer io.Writer) error {
 	text := &bytes.Buffer{}
-	c.Exact.writeText(text)
+	isFollowedUp := slices.ContainsFunc(c.FollowUps, func(f client.FollowUp) bool { return f.State == client.FollowUpPending })
+	c.Exact.writeText(text, isFollowedUp)
 	if len(c.Steps) > 0 {
 		text.WriteString("\nBroader queries:\n")
 	}
@@ -96,7 +98,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	}
 	if c.Broader != nil {
 		fmt.Fprintf(text, "\n--- Closest evidence, not this patient's exact profile: %s ---\n\n", c.Broader.Relaxed)
-		c.Broader.writeText(text)
+		c.Broader.writeText(text, isFollowedUp)
 	}
 	for _, note := range c.Notes {
 		fmt.Fprintf(text, "\n%s\n", note)
@@ -105,9 +107,11 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	return answertext.WritePrintable(writer, text)
 }
 
-// writeText ignores errors, because a bytes.Buffer does not fail.
-func (r *Result) writeText(text *bytes.Buffer) {
-	_ = answertext.WriteView(text, r.Answer, r.View)
+// writeText ignores errors, because a bytes.Buffer does not fail. If isFollowedUp is set, it advises no retry.
+func (r *Result) writeText(text *bytes.Buffer, isFollowedUp bool) {
+	view := *r.View
+	view.CanRetry = view.CanRetry && !isFollowedUp
+	_ = answertext.WriteView(text, r.Answer, &view)
 	if r.Endpoints != nil {
 		_ = answertext.WriteComparison(text, r.Endpoints)
 	}
