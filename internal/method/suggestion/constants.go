@@ -24,6 +24,8 @@ const (
 	minAlteredShare = 0.25
 	// minAlteredAgreement is their share among the sites that report an exclusion. Where half of the patients have the target, the sites divide evenly.
 	minAlteredAgreement = 0.75
+	// minRivalShare is the share of the patients above which a therapy with an unstated target can veto the leading set.
+	minRivalShare = 0.2
 	// The earlier endpoint contradicts a therapy if another is ahead there by posterior.Margin and contradictionZ deviations.
 	contradictionZ = 1.28
 	// sharedPatientsRisk bounds the probability that independent sites cause the warning of shared patients.
@@ -45,7 +47,7 @@ const (
 // methodJSONByVersion holds the "method" member of an answer.
 var methodJSONByVersion = map[int][]byte{
 	MethodVersion4: document.FormatConstants(MethodVersion4, slices.Concat(posterior.Constants, sensitivity.Constants, constants)),
-	MethodVersion5: document.FormatConstants(MethodVersion5, slices.Concat(posterior.Version5Constants, sensitivity.Constants, constants)),
+	MethodVersion5: document.FormatConstants(MethodVersion5, slices.Concat(posterior.Version5Constants, sensitivity.Constants, constants, version5Constants)),
 }
 
 var constants = []document.Constant{
@@ -62,6 +64,8 @@ var constants = []document.Constant{
 	{Name: "max_offset_courses", Value: maxOffsetCourses},
 	{Name: "offset_z", Value: offsetZ},
 }
+
+var version5Constants = []document.Constant{{Name: "min_rival_share", Value: minRivalShare}}
 
 // The standings to which the method responds. Any other one bars a therapy from the ranking, and is the reason of its row.
 const (
@@ -90,6 +94,7 @@ const (
 // The codes of recorded warnings that a headline can repeat, beside document.ResistanceCode.
 const (
 	warningPrerequisiteUnconfirmed = "prerequisite_unconfirmed"
+	warningCaution                 = "caution"
 	warningUnlistedStandard        = "unlisted_standard"
 )
 

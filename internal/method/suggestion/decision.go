@@ -55,7 +55,7 @@ func (r *rules) chooseTherapies() choice {
 		return choice{veto: found}
 	}
 	selection := r.chooseLeadingSet()
-	if cause := cmp.Or(r.findObjectionVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies)); cause != "" {
+	if cause := cmp.Or(r.findObjectionVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies), r.findUnstatedRivalVeto(selection.Therapies)); cause != "" {
 		return choice{veto: &veto{cause: cause}}
 	}
 	return choice{Selection: selection}

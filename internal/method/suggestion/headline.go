@@ -60,6 +60,8 @@ func (d *Decision) isRepeatedInHeadline(warning *document.Warning) bool {
 		return isEscalation
 	case warningPrerequisiteUnconfirmed:
 		return isOfMember
+	case warningCaution:
+		return isOfMember && d.methodVersion != MethodVersion4
 	case document.ResistanceCode:
 		return isEscalation || isOfMember
 	}

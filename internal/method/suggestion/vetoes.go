@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/document"
-	"tolvera.example/oncopool/internal/method/posterior"
 )
 
 // veto is a rule's reason to suggest nothing.
@@ -113,8 +112,7 @@ func (r *rules) findEarlierWinner(member int) int {
 		return -1
 	}
 	for rival := range (r.rankable & earlier.Shown &^ r.companions[member] &^ (1 << member)).All() {
-		lead := earlier.ComputeContrast(rival, member)
-		if !r.companions[rival].Contains(member) && lead.Mean-posterior.Margin > float64(contradictionZ*lead.Deviation) {
+		if !r.companions[rival].Contains(member) && isClearlyAhead(earlier, rival, member) {
 			return rival
 		}
 	}

@@ -43,6 +43,10 @@ func (d *Decision) listOwnWarnings(q *document.Query) (warnings []document.Warni
 	count = countAbstentions(q.Sites, evidence.ReasonDimensionNotRecorded)
 	if 2*count > len(q.Sites) {
 		message := fmt.Sprintf("%d of the %d sites do not record %s.", count, len(q.Sites), describeDimensions(&q.Profile))
+		// A site that lacks the endpoint too reports only that.
+		if d.methodVersion != MethodVersion4 && countAbstentions(q.Sites, evidence.ReasonEndpointNotRecorded) > 0 {
+			message = "At least " + message
+		}
 		warnings = append(warnings, document.Warning{Code: WarningDimensionNotRecorded, Message: message})
 	}
 	if d.equalPacketCount > 0 {

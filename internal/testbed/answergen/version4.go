@@ -80,6 +80,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	}))
 	for range random.IntN(3) {
 		code := choose(random, "no_targeted_therapy", "resistance_variant", "prerequisite_unconfirmed", "unlisted_standard")
+		if code == "no_targeted_therapy" && inputs.MethodVersion >= answer.MethodVersion5 {
+			code = choose(random, code, "caution")
+		}
 		decision.Warnings = append(decision.Warnings, profile.Warning{Code: code, Therapy: choose(random, "", "therapy_0", "therapy_1"), Message: "A warning: " + code + "."})
 	}
 	return decision
@@ -115,7 +118,7 @@ func drawDimensions(random *rand.Rand, inputs *answer.Inputs) {
 		}
 	}
 	for index := range inputs.Sites {
-		if site := &inputs.Sites[index]; site.Reason == evidence.ReasonEndpointNotRecorded {
+		if site := &inputs.Sites[index]; site.Reason == evidence.ReasonEndpointNotRecorded && (inputs.MethodVersion < answer.MethodVersion5 || index%5 != 0) {
 			site.Reason = evidence.ReasonDimensionNotRecorded
 		}
 	}

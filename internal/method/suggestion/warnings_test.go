@@ -11,9 +11,9 @@ import (
 )
 
 // A site that records neither the endpoint nor ECOG reports only the endpoint, so the count of 18 is a lower bound.
-func TestKnownIssueSitesWithoutADimensionAreUndercounted(t *testing.T) {
+func TestCountOfSitesWithoutADimensionIsALowerBound(t *testing.T) {
 	sites := slices.Concat(newAbstained(18, evidence.ReasonDimensionNotRecorded), newAbstained(2, evidence.ReasonEndpointNotRecorded))
 	query := &document.Query{Sites: sites, Therapies: testTherapies, Profile: document.Profile{Endpoint: "response", ECOG: "0-1"}}
 	headline := decide("response", nil, sites).formatHeadline(query)
-	require.KnownIssue(t, strings.Contains(headline, ". 18 of the 20 sites do not record ECOG."), false, true)
+	require.Equal(t, strings.Contains(headline, ". At least 18 of the 20 sites do not record ECOG."), true)
 }
