@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -23,7 +23,7 @@ import (
 // serveSavedAnswer serves one record under every query id, and passes on each submitted profile.
 func serveSavedAnswer(t *testing.T) (url string, record *answer.Record, submitted chan profile.Profile) {
 	inputs := &answer.Inputs{
-		QueryID: "q", Hospital: "h", CreatedAt: time.Now(), Profile: profile.Profile{CancerType: "LUAD"}, Therapies: eligibility.DefaultTherapies(),
+		QueryID: "q", Hospital: "h", CreatedAt: time.Now(), Profile: profile.Profile{CancerType: "LUAD"}, Therapies: definition.DefaultDefinition().Therapies,
 		Sites: []evidence.SiteResult{{Name: "s", Region: "r", Reply: evidence.Reply{State: evidence.Abstained}}},
 	}
 	record, submitted = answer.NewRecord(inputs, answer.Decide(inputs), "complete"), make(chan profile.Profile, 1)

@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/definition"
 )
 
 func init() {
@@ -52,6 +53,10 @@ func newVerifyCommand() *cobra.Command {
 		if err := answer.Verify(answerJSON, packetsJSON); err != nil {
 			return err
 		}
+		rulesResult, err := checkAssessments(command.Context(), connection, answerJSON, packetsJSON)
+		if err != nil {
+			return err
+		}
 		verified, err := (&client.Response{Body: answerJSON}).DecodeAnswer()
 		if err != nil {
 			return err
@@ -59,14 +64,47 @@ func newVerifyCommand() *cobra.Command {
 		if len(arguments) == 1 && verified.QueryID != arguments[0] {
 			return fmt.Errorf("%w: the coordinator returned the answer of query %q", answer.ErrMismatch, verified.QueryID)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "verified: the packets of %d sites reproduce the answer of query %q byte for byte\n",
-			len(verified.Included), verified.QueryID)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "verified: the packets of %d sites reproduce the answer of query %q byte for byte\n%s\n",
+			len(verified.Included), verified.QueryID, rulesResult)
 		if err != nil || roots == nil {
 			return err
 		}
 		return attest.checkAttestations(command, verified, packetsJSON, roots)
 	}
 	return command
+}
+
+// checkAssessments returns the line that says whether the clinical rules were applied again. It asks a coordinator only for a network's own definition.
+func checkAssessments(ctx context.Context, connection *connectionFlags, answerJSON, packetsJSON []byte) (string, error) {
+	err := answer.VerifyAssessments(answerJSON, packetsJSON, definition.DefaultDefinition())
+	if errors.Is(err, answer.ErrOtherDefinition) {
+		if connection.clusterDirectory == "" && len(connection.urls) == 0 {
+			return "not checked: the clinical standings, which need the network's own definition; give --url or --cluster", nil
+		}
+		network, fetchErr := fetchDefinition(ctx, connection)
+		if fetchErr != nil {
+			return "", fmt.Errorf("read the network's definition: %w", fetchErr)
+		}
+		err = answer.VerifyAssessments(answerJSON, packetsJSON, network)
+	}
+	if errors.Is(err, answer.ErrOtherDefinition) || errors.Is(err, answer.ErrEarlierRules) {
+		return "not checked: the clinical standings, because " + err.Error(), nil
+	}
+	return "verified: the clinical rules give its standings and warnings", err
+}
+
+func fetchDefinition(ctx context.Context, connection *connectionFlags) (*definition.Definition, error) {
+	apiClient, err := connection.newClient(auth.RoleAuditor)
+	if err != nil {
+		return nil, err
+	}
+	served, err := apiClient.GetDefinition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var files definition.Files
+	copy(files[:], served.Files)
+	return definition.Parse(files, definition.Paths{}, "")
 }
 
 func fetchDocuments(ctx context.Context, connection *connectionFlags, queryID string) (answerJSON, packetsJSON []byte, err error) {

@@ -68,13 +68,13 @@ func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) docum
 	return query
 }
 
-// setFieldsFromQuery sets the exported fields of a decoded record.
-func (r *Record) setFieldsFromQuery() {
-	q, p := &r.query, &r.query.Profile
+// newRecordedInputs returns what q records of its inputs.
+func newRecordedInputs(q *document.Query) *Inputs {
+	p := &q.Profile
 	convertBiomarker := func(b document.Biomarker) profile.Biomarker {
 		return profile.Biomarker{Gene: b.Gene, Variant: b.Variant}
 	}
-	r.ClosedBy, r.Inputs = q.ClosedBy, &Inputs{
+	return &Inputs{
 		MethodVersion: q.MethodVersion, QueryID: q.QueryID, Hospital: q.Hospital, Requester: q.Requester, RequestDigest: q.RequestDigest,
 		CreatedAt: q.CreatedAt, Sites: q.Sites, SiteTable: q.SiteTable,
 		Profile: profile.Profile{
@@ -84,6 +84,12 @@ func (r *Record) setFieldsFromQuery() {
 		},
 		Therapies: convertItems(q.Therapies, func(name string) eligibility.Therapy { return eligibility.Therapy{Name: name} }),
 	}
+}
+
+// setFieldsFromQuery sets the exported fields of a decoded record.
+func (r *Record) setFieldsFromQuery() {
+	q := &r.query
+	r.ClosedBy, r.Inputs = q.ClosedBy, newRecordedInputs(q)
 	if versioned, hasResult := r.renderer.(document.Decision); hasResult {
 		r.Decision = NewDecision(versioned)
 	} else {

@@ -1,0 +1,70 @@
+package answer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/eligibility"
+)
+
+// The results of VerifyAssessments for documents that it can neither confirm nor refute.
+var (
+	ErrEarlierRules    = errors.New("the answer has the clinical rules of an earlier release")
+	ErrOtherDefinition = errors.New("the answer has other therapies, cancer types or regimens")
+)
+
+// firstVersion5Rules is the RulesVersion of the first release with method version 5.
+const firstVersion5Rules = 12
+
+// VerifyAssessments applies the clinical rules under network to the profile of the packets document. It returns nil only if that
+// reproduces both documents. Verify takes the recorded assessments and warnings as inputs instead.
+func VerifyAssessments(answerJSON, packetsJSON []byte, network *definition.Definition) error {
+	query, err := document.ParsePackets(packetsJSON)
+	if err != nil {
+		return fmt.Errorf("packets document: %w", err)
+	}
+	if err := checkRulesVersion(packetsJSON, query.MethodVersion, network); err != nil {
+		return err
+	}
+	inputs := newRecordedInputs(query)
+	inputs.Therapies = network.ListAssessedRows(inputs.Profile)
+	if !slices.Equal(listTherapyNames(inputs.Therapies), query.Therapies) {
+		return fmt.Errorf("%w: the therapies are not those of the recorded rules_version", ErrMismatch)
+	}
+	inputs.IsSingleStratum, inputs.PatientBlock = network.Vocabulary.IsSingleStratum(inputs.Profile), network.Vocabulary.FindPatientBlock(inputs.Profile)
+	recomputed := NewRecord(inputs, Decide(inputs), query.ClosedBy)
+	if err := recomputed.query.Compare(recomputed.renderer, answerJSON, packetsJSON); err != nil {
+		return fmt.Errorf("under the clinical rules: %w", err)
+	}
+	return nil
+}
+
+// checkRulesVersion returns nil if the packets document records the rules that this release applies under network.
+func checkRulesVersion(packetsJSON []byte, methodVersion int, network *definition.Definition) error {
+	var recorded struct {
+		RulesVersion string `json:"rules_version"`
+	}
+	if err := json.Unmarshal(packetsJSON, &recorded); err != nil {
+		return fmt.Errorf("packets document: %w", err)
+	}
+	versionText, _, _ := strings.Cut(recorded.RulesVersion, "+")
+	version, err := strconv.Atoi(versionText)
+	newestVersion, _ := strconv.Atoi(eligibility.RulesVersion)
+	switch {
+	case methodVersion < MethodVersion4:
+		return ErrEarlierRules
+	case err != nil || version > newestVersion || methodVersion >= MethodVersion5 && version < firstVersion5Rules:
+		return fmt.Errorf("rules_version %q of method version %d is unknown to this release", recorded.RulesVersion, methodVersion)
+	case version < newestVersion:
+		return ErrEarlierRules
+	case recorded.RulesVersion != eligibility.FormatRulesVersion(network.Therapies):
+		return ErrOtherDefinition
+	}
+	return nil
+}
