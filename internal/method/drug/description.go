@@ -45,7 +45,7 @@ func canAccompany(word string, drugs []Drug) bool {
 	case "based", "therapy", "treatment", "combination", "as":
 		return drugs != nil
 	case "chemotherapy", "chemo":
-		return slices.ContainsFunc(drugs, Drug.isCytotoxic)
+		return slices.ContainsFunc(drugs, Drug.IsCytotoxic)
 	case "immunotherapy":
 		return drugs != nil && slices.Contains([]string{"anti_pd1", "anti_ctla4", "other_immunotherapy"}, drugs[len(drugs)-1].Class)
 	}
@@ -69,7 +69,7 @@ func removeInitialisms(list string) string {
 // removeIntroduction removes "chemotherapy with" before a cytotoxic drug. In "chemotherapy with bevacizumab", it is an unnamed drug.
 func (d *dictionary) removeIntroduction(list string) string {
 	groups := introductionPattern.FindStringSubmatch(list)
-	if groups == nil || len(d.listNameWords(groups[1])) > 0 || !slices.ContainsFunc(d.parseItem(separatorPattern.Split(groups[2], 2)[0]), Drug.isCytotoxic) {
+	if groups == nil || len(d.listNameWords(groups[1])) > 0 || !slices.ContainsFunc(d.parseItem(separatorPattern.Split(groups[2], 2)[0]), Drug.IsCytotoxic) {
 		return list
 	}
 	return groups[2]
@@ -150,7 +150,8 @@ func (d *dictionary) isAcronymOf(name, list string) bool {
 	})
 }
 
-func (d Drug) isCytotoxic() bool {
+// IsCytotoxic reports whether d is a chemotherapy.
+func (d Drug) IsCytotoxic() bool {
 	return slices.Contains([]string{"platinum", "taxane", "fluoropyrimidine", "anthracycline", "alkylating_agent", "nucleoside_analog", "antifolate",
 		"topoisomerase1_inhibitor", "topoisomerase2_inhibitor", "vinca_alkaloid", "other_cytotoxic"}, d.Class)
 }
@@ -161,7 +162,7 @@ func (d *dictionary) canDescribe(description string, named Drug) bool {
 	switch class := d.findClass(splitWords(description)); {
 	case class != nil: // only a kinase inhibitor has the targets of a second class
 		return class[0].Class == named.Class || strings.HasSuffix(named.Name, "nib") && class[0].Class != "anti_pd1" && class[0].Class != "endocrine"
-	case named.isCytotoxic():
+	case named.IsCytotoxic():
 		return strings.EqualFold(description, "chemotherapy")
 	}
 	return !named.IsSupportive() && !chemotherapyPattern.MatchString(description)

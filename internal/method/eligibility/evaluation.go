@@ -244,7 +244,7 @@ func (e *evaluation) findFailedMembers() (failed memberSet, names []string) {
 }
 
 // findSuccessorsOf returns the members that can follow every drug that prior can have been, or for a lenient patient any of them.
-// A whole class then allows only a slot for a finding, because a profile that names a class of chemotherapy means all of it.
+// A whole class still bars its own row, and a profile that names a class of chemotherapy means all of it.
 func (e *evaluation) findSuccessorsOf(prior drug.Drug) (successors memberSet) {
 	if s := getSubclass(prior.Name); s != nil {
 		common := e.getAllMembers()
@@ -257,12 +257,11 @@ func (e *evaluation) findSuccessorsOf(prior drug.Drug) (successors memberSet) {
 		}
 		return common
 	}
+	isAnyDrugSufficient := e.patient.isLenient && e.isSlot && prior.IsUnspecified() && !prior.IsCytotoxic()
 	isOfPriorClass := func(name string) bool { return drug.FindListedDrugs(name)[0].Class == prior.Class }
 	for _, order := range e.orders {
-		if namesDrug(order.After, prior) {
+		if namesDrug(order.After, prior) || isAnyDrugSufficient && slices.ContainsFunc(order.After, isOfPriorClass) {
 			successors |= e.findSuccessors(order)
-		} else if e.patient.isLenient && e.isSlot && prior.IsUnspecified() && slices.ContainsFunc(order.After, isOfPriorClass) {
-			successors |= e.findSuccessors(order) & e.selected
 		}
 	}
 	return successors

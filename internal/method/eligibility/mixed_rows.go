@@ -51,7 +51,7 @@ func (e *evaluation) restrictMixedRow(assessment *Assessment, available, predict
 	switch unavailable := e.getIndicatedMembers() &^ available; {
 	case e.isClass():
 		if names := e.listBarredDrugs(predicted); len(names) > 0 {
-			assessment.Objection = "its results include " + joinAlternatives(names) + ", which this patient cannot have" + regimenAdvice
+			assessment.Objection = "its results include " + joinAlternatives(names) + ", which has failed or is barred for this patient" + regimenAdvice
 		}
 	case unavailable == 0:
 	case e.describeExclusion() != "":
@@ -67,7 +67,7 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 		e := evaluation{component: optional, therapy: t, patient: p}
 		predicted, note := e.findPredictedMembers(e.getAllMembers())
 		if predicted == 0 && !e.isBackbone() {
-			predicted, note = e.findMembers(func(member drug.Drug) bool { return slices.Contains(p.failedDrugs, member) }), failedNote
+			predicted, note = e.findMembers(func(member drug.Drug) bool { return slices.Contains(p.failures, failure{Drug: member}) }), failedNote
 		}
 		if predicted != 0 {
 			assessment.appendCaution(fmt.Sprintf("Its results include courses with %s, which must be omitted. %s", joinAlternatives(e.listMemberNames(predicted)), note))

@@ -80,14 +80,17 @@ func (p *patient) hasQualifier(qualifier string) bool {
 	return slices.Contains(p.Qualifiers, qualifier)
 }
 
-// isPretreated reports whether p is past the first line. That line can follow an adjuvant therapy.
+// isPretreated reports whether p is past the first line. That line can follow an adjuvant therapy, or a treatment that a qualifier states.
 func (p *patient) isPretreated() bool {
-	line := p.getOwnValue(profile.DimensionLine)
-	isEarlierLine := func(name string) bool {
-		return line != "1" || !strings.HasPrefix(name, AdjuvantPrefix) && !strings.HasPrefix(name, NeoadjuvantPrefix)
+	switch p.getOwnValue(profile.DimensionLine) {
+	case "1":
+		return slices.ContainsFunc(p.PriorTherapies, func(name string) bool {
+			return !strings.HasPrefix(name, AdjuvantPrefix) && !strings.HasPrefix(name, NeoadjuvantPrefix)
+		})
+	case "":
+		return p.After != "" || len(p.PriorTherapies) > 0 || len(p.Qualifiers) > 0 && slices.ContainsFunc(loadRules().pretreatedTerms, p.hasQualifier)
 	}
-	return line != "" && line != "1" || p.After != "" || slices.ContainsFunc(p.PriorTherapies, isEarlierLine) ||
-		len(p.Qualifiers) > 0 && slices.ContainsFunc(loadRules().pretreatedTerms, p.hasQualifier)
+	return true
 }
 
 // statesAnyGene reports whether p has a finding, normal or not, in one of genes.

@@ -41,7 +41,7 @@ func FindSubclass(item string) (name, class string) {
 	}
 	words := strings.Join(drug.ListNameWords(item), " ")
 	for _, s := range loadRules().Subclasses {
-		if slices.Contains(drugs, drug.Drug{Name: s.class, Class: s.class}) && s.compiled.MatchString(words) {
+		if s.Pattern != "" && slices.Contains(drugs, drug.Drug{Name: s.class, Class: s.class}) && s.compiled.MatchString(words) {
 			return s.Name, s.class
 		}
 	}
@@ -106,6 +106,9 @@ func (p *patient) listFailures(therapies []Therapy) (failures []failure) {
 		setting, name, _ := strings.Cut(text, " ")
 		switch class, isUnnamed := strings.CutSuffix(text, UnnamedDrugSuffix); {
 		case setting+" " == AdjuvantPrefix, setting+" " == NeoadjuvantPrefix:
+			if getSubclass(AdjuvantPrefix+name) != nil {
+				name = AdjuvantPrefix + name
+			}
 			addDrugs(findDrugs(name, nil), "the patient had "+text+", and it is given again only if the tumor returned long enough after that", p.isRetreated)
 		case setting+" " == SalvagePrefix:
 			addDrugs(findDrugs(name, nil), "", p.isRetreatedAlone)
