@@ -225,7 +225,7 @@ type Packet struct {
 	MostlyAltered []int          `json:"mostly_altered,omitempty" doc:"Those of excluded whose target is altered in over half of the site's matching patients."`
 	UnsentBound   int            `json:"unsent_bound,omitempty" doc:"Present if the site's budget made it replay an earlier packet. At most this many patients have a course that it lacks, and they lower coverage.evidence."`
 	// UnpaidSections needs method version 5.
-	UnpaidSections []string `json:"unpaid_sections,omitempty" doc:"blocks, earlier or both: sections that the query needs and the site has not paid for. The packet's patients then lower coverage.evidence."`
+	UnpaidSections []string `json:"unpaid_sections,omitempty" doc:"Sections that the site has not paid for. With blocks or earlier the query needs them, and the packet's patients lower coverage.evidence. With optional_blocks they only count for missing_could_change_top."`
 }
 
 // Counts is the part of a Packet that its blocks and its earlier packet also have.

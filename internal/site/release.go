@@ -118,7 +118,7 @@ func (p *pendingRelease) getLimitPercent() uint64 {
 	return p.demand.GetLimitPercent(int32(p.parts[0].cached.getPatientCount()))
 }
 
-// submitSection applies optionalPercent unless the request names section.
+// submitSection applies optionalPercent unless the query needs section.
 func (p *pendingRelease) submitSection(section evidence.SectionSet, parts []pendingPart, optionalPercent uint64) {
 	charges := make([]*ledger.Charge, 0, maxPartCount)
 	for index := range parts {
@@ -156,7 +156,7 @@ func (p *pendingRelease) endWait() {
 		return
 	}
 	// Load is no reason to leave out a needed section.
-	if p.demand.Sections != 0 && slices.ContainsFunc(p.parts[1:p.partCount], func(part pendingPart) bool { return part.outcome == ledger.Deferred }) {
+	if p.demand.Sections&evidence.NeededSections != 0 && slices.ContainsFunc(p.parts[1:p.partCount], func(part pendingPart) bool { return part.outcome == ledger.Deferred }) {
 		p.parts[0].outcome = ledger.Deferred
 	}
 	if p.parts[0].isAllowed() {
@@ -221,21 +221,21 @@ func (p *pendingRelease) listOmittedSections() (omitted sectionSet) {
 	return omitted
 }
 
-// removeSections returns message, which holds a packet, without the omitted sections. It marks the needed ones of those as unpaid.
-func (c *replyCache) removeSections(message []byte, omitted sectionSet, needed evidence.SectionSet) ([]byte, error) {
+// removeSections returns message, which holds a packet, without the omitted sections. It marks the named ones of those as unpaid.
+func (c *replyCache) removeSections(message []byte, omitted sectionSet, named evidence.SectionSet) ([]byte, error) {
 	if omitted == (sectionSet{}) {
 		return message, nil
 	}
 	token, encoded := wire.SplitToken(message)
 	reply, err := evidence.ParseReply(encoded, evidence.PeekTherapyCount(encoded))
-	needed &= reply.Packet.GetSections()
+	named &= reply.Packet.GetSections()
 	if omitted[disclosure.PartEarlier] {
 		reply.Packet.Earlier = nil
 	}
 	if omitted[disclosure.PartBlock] {
 		reply.Packet.Blocks = nil
 	}
-	reply.Packet.UnpaidSections = needed &^ reply.Packet.GetSections()
+	reply.Packet.UnpaidSections = named &^ reply.Packet.GetSections()
 	return evidence.AppendReply(append(make([]byte, 0, len(message)), token[:]...), &reply), err
 }
 

@@ -54,8 +54,8 @@ func (r *responder) chooseEntry(cache *replyCache, entry cacheEntry, demand with
 	return cache.addSubstitute(entry, &reply, nil)
 }
 
-// findPaidEntry returns a substitute with the last paid packet for the profile of entry, or nil. It marks the needed sections of entry as unpaid.
-func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry, needed evidence.SectionSet) cacheEntry {
+// findPaidEntry returns a substitute with the last paid packet for the profile of entry, or nil. It marks the named sections of entry as unpaid.
+func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry, named evidence.SectionSet) cacheEntry {
 	scratch := &cache.scratch
 	asked, err := profile.ParseKey(string(entry.getKey()))
 	if err != nil || !cache.version.HasSections() { // Before network version 4 a site sends only its current packet.
@@ -65,12 +65,12 @@ func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry, needed ev
 	if !isFound || !reply.IsOutdated() {
 		return nil
 	}
-	if needed != 0 {
+	if named != 0 {
 		current, err := evidence.ParseReply(entry.getReply(), evidence.PeekTherapyCount(entry.getReply()))
 		if err != nil {
 			return nil
 		}
-		reply.Packet.UnpaidSections = needed & current.Packet.GetSections()
+		reply.Packet.UnpaidSections = named & current.Packet.GetSections()
 	}
 	scratch.encodedParts = appendParts(scratch.encodedParts[:0], scratch.ListParts())
 	paidEntry := cache.addSubstitute(entry, &reply, scratch.encodedParts)

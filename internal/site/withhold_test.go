@@ -129,12 +129,13 @@ func TestNeededSectionsArePaidLikeTheTotalOrMarked(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		limit, requesterPercent uint64
-		needed, sent, unpaid    evidence.SectionSet
+		named, sent, unpaid     evidence.SectionSet
 	}{
-		{16, 100, evidence.AllSections, evidence.AllSections, 0},
-		{1400, 1, evidence.AllSections, evidence.AllSections, 0},
-		{15, 100, evidence.AllSections, evidence.SectionEarlier, evidence.SectionBlocks},
-		{1300, 1, evidence.AllSections, evidence.SectionEarlier, evidence.SectionBlocks},
+		{16, 100, evidence.NeededSections, evidence.AllSections, 0},
+		{1400, 1, evidence.NeededSections, evidence.AllSections, 0},
+		{15, 100, evidence.NeededSections, evidence.SectionEarlier, evidence.SectionBlocks},
+		{16, 100, evidence.SectionOptionalBlocks, evidence.SectionEarlier, evidence.SectionOptionalBlocks},
+		{1300, 1, evidence.NeededSections, evidence.SectionEarlier, evidence.SectionBlocks},
 		{2, 100, evidence.SectionEarlier, 0, evidence.SectionEarlier},
 	} {
 		n := newSectionTestNetwork(t)
@@ -142,7 +143,7 @@ func TestNeededSectionsArePaidLikeTheTotalOrMarked(t *testing.T) {
 		n.importCases(formatSectionCases())
 		n.startSite()
 		n.sendCommand(control.Command{RequesterSharePercent: &test.requesterPercent})
-		demand := withholding.Demand{Sections: test.needed, IsCommon: true}
+		demand := withholding.Demand{Sections: test.named, IsCommon: true}
 		packet := n.awaitReply(n.startRequest(testRequest{profileKey: survivalKey, requester: "clinic/a", demand: demand})).Packet
 		if packet.PatientCount != 26 || packet.GetSections() != test.sent || packet.UnpaidSections != test.unpaid {
 			t.Errorf("%+v: the packet has %d patients, the sections %d and the unpaid ones %d", test, packet.PatientCount, packet.GetSections(), packet.UnpaidSections)

@@ -105,7 +105,7 @@ type packetsSummary struct {
 	States       string // stateIncluded for each packet
 	Courses      map[string]int
 	PatientCount int
-	// IncompletePatientCount is the part of PatientCount in packets with an unpaid section.
+	// IncompletePatientCount is the part of PatientCount in packets that lack a needed section.
 	IncompletePatientCount int
 	HeardBound             int
 	UnheardBound           int
@@ -250,7 +250,7 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		}
 		summary.PatientCount += packet.PatientCount
 		summary.UnheardBound += packet.UnsentBound
-		if len(packet.UnpaidSections) > 0 {
+		if slices.Contains(packet.UnpaidSections, "blocks") || slices.Contains(packet.UnpaidSections, "earlier") {
 			summary.IncompletePatientCount += packet.PatientCount
 		}
 		for index, therapy := range document.Therapies {

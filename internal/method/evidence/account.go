@@ -7,17 +7,20 @@ type SectionSet uint8
 const (
 	SectionBlocks SectionSet = 1 << iota
 	SectionEarlier
-	// AllSections is the union of the members.
-	AllSections = SectionBlocks | SectionEarlier
+	// SectionOptionalBlocks is the blocks for a query in which they only refine the adjustment for cancer types.
+	SectionOptionalBlocks
+	// NeededSections holds the members without which a packet counts as unsent.
+	NeededSections = SectionBlocks | SectionEarlier
+	AllSections    = NeededSections | SectionOptionalBlocks
 )
 
 // SectionNames holds the name of each member of a SectionSet in a packets document, by its bit index.
-var SectionNames = [...]string{"blocks", "earlier"}
+var SectionNames = [...]string{"blocks", "earlier", "optional_blocks"}
 
 // GetSections returns the sections that the packet has.
 func (p *Packet) GetSections() (sections SectionSet) {
 	if len(p.Blocks) > 0 {
-		sections |= SectionBlocks
+		sections |= SectionBlocks | SectionOptionalBlocks
 	}
 	if p.Earlier != nil {
 		sections |= SectionEarlier
@@ -54,7 +57,9 @@ type Account struct {
 	SentCount int32
 	// UnsentBound is at least the number of patients with a course that the answer lacks, in the totals or in such a section.
 	UnsentBound int32
-	Recovery    Recovery
+	// UnrefinedCount is SentCount if the packet lacks SectionOptionalBlocks. Only the flag reads it.
+	UnrefinedCount int32
+	Recovery       Recovery
 }
 
 // GetAccount returns the account of the site.
@@ -75,14 +80,20 @@ func (s *SiteResult) GetAccount() Account {
 }
 
 func (r *Reply) countHeardPatients() Account {
-	if r.Packet.UnpaidSections != 0 {
+	if r.Packet.UnpaidSections&NeededSections != 0 {
 		return Account{UnsentBound: r.Packet.PatientCount + r.Packet.UnsentBound}
 	}
-	return Account{SentCount: r.Packet.PatientCount, UnsentBound: r.GetUnsentBound()}
+	account := Account{SentCount: r.Packet.PatientCount, UnsentBound: r.GetUnsentBound()}
+	if r.Packet.UnpaidSections != 0 {
+		account.UnrefinedCount = account.SentCount
+	}
+	return account
 }
 
 // IsPartial reports whether the site has sent a packet that is outdated, or lacks a section which the query needs.
-func (r *Reply) IsPartial() bool { return r.IsOutdated() || r.Packet.UnpaidSections != 0 }
+func (r *Reply) IsPartial() bool {
+	return r.IsOutdated() || r.Packet.UnpaidSections&NeededSections != 0
+}
 
 // IsUnpaid reports whether the site's budget, or the requester's share of it, is why the reply lacks evidence.
 func (r *Reply) IsUnpaid() bool {

@@ -41,10 +41,18 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 			if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
 				site.Reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}
 				site.Bound, site.CanReply, site.IsRequestShed = uncoveredCount, original.CanReply && uncoveredCount > 0, original.IsRequestShed && uncoveredCount > 0
+				awaitCopy(&resolved.Sites[index], original)
 			}
 		}
 	}
 	return &resolved
+}
+
+// awaitCopy lets a heard site that will not send the rest of its evidence stand for the outstanding request to its duplicate, which may.
+func awaitCopy(counted, duplicate *evidence.SiteResult) {
+	if account := counted.GetAccount(); counted.IsHeard() && account.UnsentBound > 0 && account.Recovery == evidence.RecoveryNone {
+		counted.CanReply, counted.IsRequestShed = duplicate.CanReply, duplicate.GetAccount().Recovery == evidence.RecoveryByRetry
+	}
 }
 
 // rankMember is lowest for the site that gives the answer most: a packet, a withheld one, possible patients, an abstention.
@@ -57,14 +65,15 @@ func rankMember(site *evidence.SiteResult) int {
 	}, true)
 }
 
-// compareMembers puts the site that counts first. Of two packets that is the one with more patients, and then with less unsent evidence.
+// compareMembers puts the site that counts first. Of two packets that is the one with more patients, then with less unsent evidence, and then with the better chance of sending it.
 func compareMembers(first, second *evidence.SiteResult) int {
 	byRank, byPatients := cmp.Compare(rankMember(first), rankMember(second)), cmp.Compare(second.Packet.PatientCount, first.Packet.PatientCount)
 	byUnsent := cmp.Compare(second.GetAccount().UnsentBound, first.GetAccount().UnsentBound)
 	if first.State == evidence.Included {
 		byUnsent = -byUnsent
 	}
-	return cmp.Or(byRank, byPatients, byUnsent)
+	byRecovery := cmp.Compare(second.GetAccount().Recovery, first.GetAccount().Recovery)
+	return cmp.Or(byRank, byPatients, byUnsent, byRecovery, cmp.Compare(second.Retry, first.Retry))
 }
 
 // countUncoveredPatients returns the patients of site that its duplicate counted, which ranks before it, does not have.

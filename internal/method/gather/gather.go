@@ -51,6 +51,8 @@ type Gather struct {
 	revision withholding.Revision
 	// repeatedIndexes lists the sites that have sent a packet, and have not answered a further request.
 	repeatedIndexes []int
+	// withheld holds the sites that withheld a packet, and were asked for it.
+	withheld map[int]withheldPacket
 
 	// memory is nil unless NewGather started the gather.
 	memory *workspace
@@ -91,6 +93,7 @@ func (g *Gather) SetMissing(siteIndex int, reason evidence.Reason) {
 // Merge adds a site's valid reply. The result does not depend on the order of merges or on duplicates.
 func (g *Gather) Merge(siteIndex int, reply *evidence.Reply) {
 	g.mergeFurtherReply(siteIndex, reply)
+	reply = g.restoreWithheld(siteIndex, reply)
 	if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) || isPreferred(reply, &site.Reply) {
 		g.setReply(site, reply)
 	}

@@ -1,12 +1,20 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/withholding"
 )
+
+// withheldPacket is what a gather remembers of a withheld packet while it asks for it.
+type withheldPacket struct {
+	bound int32
+	// refusalReason is set once the site has refused the packet.
+	refusalReason evidence.Reason
+}
 
 // ReviseWithheld returns the sites to ask again after the last TryClose, and makes them pending. A site that has sent a packet keeps it
 // unless it sends a better one. The caller must call TryClose again if the result has a site.
@@ -15,7 +23,14 @@ func (g *Gather) ReviseWithheld() (requestIndexes []int, demand withholding.Dema
 		g.revision = withholding.Review(g.decided.Sites, false)
 	}
 	for _, index := range g.revision.RequestIndexes {
-		if site := &g.inputs.Sites[index]; site.State == evidence.Included {
+		site := &g.inputs.Sites[index]
+		if site.IsWithheld() {
+			if g.withheld == nil {
+				g.withheld = map[int]withheldPacket{}
+			}
+			g.withheld[index] = withheldPacket{bound: site.WithheldBound}
+		}
+		if site.State == evidence.Included {
 			g.repeatedIndexes = append(g.repeatedIndexes, index)
 			g.setRequestState(site, evidence.ReasonLate)
 		} else {
@@ -41,13 +56,23 @@ func (g *Gather) mergeFurtherReply(siteIndex int, reply *evidence.Reply) {
 	}
 }
 
+// restoreWithheld returns reply, or the site's withheld packet if reply refuses that. The answer may turn out not to need it.
+func (g *Gather) restoreWithheld(siteIndex int, reply *evidence.Reply) *evidence.Reply {
+	if reply.State != evidence.Refused || g.withheld[siteIndex].bound == 0 {
+		return reply
+	}
+	bound := g.withheld[siteIndex].bound
+	g.withheld[siteIndex] = withheldPacket{bound, reply.Reason}
+	return &evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: bound, Retry: reply.Retry}
+}
+
 // deriveRefusals replaces g.decided and g.decision by those in which the sites of g.revision refuse. Their replies stay, so a later reply can undo it.
 func (g *Gather) deriveRefusals() {
 	resolved, unresolved := *g.decided, g.decision
 	resolved.Sites = slices.Clone(resolved.Sites)
 	for _, index := range g.revision.RefusalIndexes {
-		site := &resolved.Sites[index]
-		site.Bound, site.Reply = site.WithheldBound, evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: site.Retry}
+		site, reason := &resolved.Sites[index], cmp.Or(g.withheld[index].refusalReason, evidence.ReasonBudgetExhausted)
+		site.Bound, site.Reply = site.WithheldBound, evidence.Reply{State: evidence.Refused, Reason: reason, Retry: site.Retry}
 	}
 	g.decided, g.decision = &resolved, g.fits.Decide(&resolved)
 	g.keepAdvice(unresolved)

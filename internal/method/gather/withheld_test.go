@@ -110,3 +110,27 @@ func TestRecordKeepsTheAccounts(t *testing.T) {
 	require.Equal(t, record.Inputs.Sites[0].GetAccount(), evidence.Account{UnsentBound: 20, Recovery: evidence.RecoveryByRequest})
 	require.Equal(t, record.Inputs.Sites[1].GetAccount(), evidence.Account{SentCount: 20, UnsentBound: 4})
 }
+
+func TestRefusalOfAFurtherRequestKeepsTheWithheldPacket(t *testing.T) {
+	withheld := &evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: 8, Retry: evidence.RetryAlways}
+	for holderCount, expected := range map[int32]evidence.Reason{2000: evidence.ReasonWithheld, 0: evidence.ReasonRequesterLimit} {
+		g := mergeReplies([]int32{2048, 0, 0, 0, 0}, nil, newReply(100), newReply(100), newReply(100), withheld)
+		g.TryClose(false)
+		if indexes, _ := g.ReviseWithheld(); !slices.Equal(indexes, []int{4}) {
+			t.Fatalf("the sites %v are asked again, expected site 4", indexes)
+		}
+		g.Merge(4, &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonRequesterLimit})
+		g.Merge(0, newReply(holderCount))
+		g.TryClose(false)
+		require.Equal(t, g.GetDecidedInputs().Sites[4].Reason, expected)
+	}
+}
+
+func TestLateCopyOfAnOutdatedPacketIsAwaited(t *testing.T) {
+	outdated := newOutdatedReply(10, 20)
+	outdated.Retry = evidence.RetryNever
+	g := mergeReplies([]int32{28, 28, 0, 0}, outdated, nil, newReply(20), newReply(20))
+	g.DuplicatesBySite = [][]int{{1}, {0}, nil, nil}
+	_, closedBy := g.TryClose(false)
+	require.Equal(t, closedBy, "")
+}

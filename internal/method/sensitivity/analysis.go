@@ -39,7 +39,7 @@ type analysis struct {
 // contenders holds the therapies that can be suggested or can be rivals.
 func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
 	unsent := listBounds(sites)
-	if len(unsent.all) == 0 {
+	if len(unsent.all)+len(unsent.unrefined) == 0 {
 		return Result{}
 	}
 	a := newAnalysis(fit, sites, contenders, leading, decide)
@@ -51,7 +51,8 @@ func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteR
 		isFlagged = a.findsChange(unsent.unheard, possible)
 	}
 	isSparse, pending := a.heard.packetCount < rarePacketCount && sumEffectiveCounts(fit) < sparseCourseCount, unsent.byRecovery[evidence.RecoveryByReply]
-	result := Result{CouldChange: isFlagged, IsDecisive: isFlagged && isSparse && a.leading != 0}
+	result := Result{IsDecisive: isFlagged && isSparse && a.leading != 0}
+	result.CouldChange = isFlagged || a.findsChange(unsent.unrefined, severity{z: unrefinedZ})
 	result.ShouldWait = isSparse && len(pending) > 0
 	if couldChange || isFlagged {
 		waiting, requesting := a.chooseSeverities(possible, len(sites))

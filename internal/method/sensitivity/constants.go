@@ -11,6 +11,8 @@ const (
 	unusualPacketScale  = 480
 	unusualPatientScale = 6000
 	minUnusualCount     = 4
+	// unrefinedZ replaces flagZ for the patients whose packets lack optional blocks. Their outcomes are known, and only their grouping is not.
+	unrefinedZ = 1
 	// refitVarianceRatio scales the covariance of a refit toward a change. It covers the packets that are near the tried ones.
 	refitVarianceRatio = 1.5
 	// maxChallengerCount limits the completions, whatever the number of therapies.

@@ -2,18 +2,19 @@ package suggestion
 
 import "tolvera.example/oncopool/internal/method/evidence"
 
-// describeUnsentEvidence returns the headline's sentence for MissingCouldChangeTop. It names the cause with the larger bounds.
+// describeUnsentEvidence returns the headline's sentence for MissingCouldChangeTop.
 func (d *Decision) describeUnsentEvidence(sites []evidence.SiteResult) string {
-	var heardBound, unheardBound int64
+	var hasUnpaid, hasUnheard bool
 	for index := range sites {
-		if bound := int64(sites[index].GetAccount().UnsentBound); sites[index].IsHeard() {
-			heardBound += bound
-		} else {
-			unheardBound += bound
+		if account := sites[index].GetAccount(); account.UnsentBound+account.UnrefinedCount > 0 {
+			hasUnpaid, hasUnheard = hasUnpaid || sites[index].IsHeard(), hasUnheard || !sites[index].IsHeard()
 		}
 	}
-	if d.methodVersion >= MethodVersion5 && heardBound > unheardBound {
-		return "Counts that sites did not send, to save their disclosure budgets, could change the result."
+	switch {
+	case d.methodVersion < MethodVersion5 || !hasUnpaid:
+		return "Sites that were not heard could change the result."
+	case hasUnheard:
+		return "Sites that were not heard, or counts that others did not send to save their disclosure budgets, could change the result."
 	}
-	return "Sites that were not heard could change the result."
+	return "Counts that sites did not send, to save their disclosure budgets, could change the result."
 }

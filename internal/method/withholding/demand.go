@@ -36,7 +36,7 @@ const (
 
 // Demand is the part of a request that says which new packets the query needs. The zero value needs all, and may spend a site's reserve.
 type Demand struct {
-	// Sections holds the sections that the answer needs like the totals. It is empty before method version 5.
+	// Sections holds the sections that a packet must have, or state as unpaid. It is empty before method version 5.
 	Sections evidence.SectionSet
 	// IsCommon is set unless the replies have shown that the profile is rare. The following fields are 0 without it.
 	IsCommon bool

@@ -5,10 +5,11 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// ListNeededSections returns the Demand.Sections of a query: the counts of patientBlock, unless it is empty, and those that can bar a leader by survival.
+// ListNeededSections returns the Demand.Sections of a query. It needs the counts of patientBlock, unless that is empty, and those that can bar a leader by survival.
 func ListNeededSections(endpoint profile.Endpoint, patientBlock string) (sections evidence.SectionSet) {
+	sections = evidence.SectionOptionalBlocks
 	if patientBlock != "" {
-		sections |= evidence.SectionBlocks
+		sections = evidence.SectionBlocks
 	}
 	if endpoint == profile.EndpointAlive {
 		sections |= evidence.SectionEarlier
@@ -16,7 +17,7 @@ func ListNeededSections(endpoint profile.Endpoint, patientBlock string) (section
 	return sections
 }
 
-// A site pays for a section that the request does not name only up to these shares of its limit and of the requester's, and keeps the rest for totals.
+// A site pays for a section that the query does not need only up to these shares of its limit and of the requester's, and keeps the rest for totals.
 // The earlier endpoint prevents wrong suggestions, whereas blocks only refine the rates. See journal/packet-sections.md.
 const (
 	earlierLimitPercent = 90

@@ -133,6 +133,8 @@ func drawBudgetNetwork(random *rand.Rand) *budgetNetwork {
 		n.inputs.Profile.Endpoint = profile.EndpointAlive
 	case 1:
 		n.inputs.Profile.CancerType, n.inputs.Profile.ContextCancerType, n.inputs.PatientBlock, n.inputs.IsSingleStratum = "NSCLC", unsentTypes[1], unsentTypes[1], false
+	case 2:
+		n.inputs.Profile.CancerType, n.inputs.IsSingleStratum = "NSCLC", false
 	}
 	model, siteCount := drawCourseModel(n.inputs.IsSingleStratum, random), int(drawLogUniform(3, 121, random))
 	maxPatientCount, centerCount, minSpentShare := drawLogUniform(5, 600, random), random.IntN(2)*random.IntN(4), 1.1*random.Float64()
@@ -227,7 +229,7 @@ func (s *budgetSite) answerRequest(demand withholding.Demand) *evidence.Reply {
 		s.isPaid = true
 	}
 	sitePercent := uint64(withholding.BlocksLimitPercent)
-	if demand.Sections != 0 {
+	if demand.Sections&evidence.NeededSections != 0 {
 		sitePercent = demand.GetLimitPercent(patientCount)
 	}
 	s.arePartsPaid = s.arePartsPaid || s.tryPay(s.computeSectionCost(), sitePercent)
