@@ -112,7 +112,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	tasks, ctx := errgroup.WithContext(ctx)
 	go parts.prepareHeap(connectionContext, settings.GCPercent)
 	go apiHandler.RunFollowUps(ctx, followup.WorkerOptions{
-		Name: parts.mesh.Name, Peers: meshPeers{parts.mesh}, Logger: runtime.Logger, Metrics: runtime.Metrics,
+		Name: parts.mesh.Name, Peers: meshPeers{parts.mesh}, CanSave: parts.canSaveFollowUps, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		ListSites: func() []client.SiteStatus { return parts.entry.GetStatus().Sites },
 	})
 	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener) })

@@ -16,3 +16,7 @@ func (p meshPeers) IsReady(ctx context.Context, name string) (isReady bool) {
 	err := p.node.Call(ctx, name, wire.KindCheckFollowUpWorker, nil, &isReady)
 	return err == nil && isReady
 }
+
+func (s *services) canSaveFollowUps() bool {
+	return s.hasNetworkView() && s.checkAPI() == nil && s.checkReady() == nil
+}

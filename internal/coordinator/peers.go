@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/attestations"
-	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/quota"
@@ -84,7 +83,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	case kind == wire.KindStandbyLease && s.limiter != nil && wire.Unmarshal(payload, &standby) == nil:
 		return s.limiter.ServeStandby(standby), nil
 	case kind == wire.KindCheckFollowUpWorker && s.checkAPI != nil:
-		return followup.IsSupported() && s.hasNetworkView() && s.checkAPI() == nil && s.checkReady() == nil, nil
+		return s.canSaveFollowUps() && !s.entry.HasHiddenSites(), nil
 	case kind == wire.KindPollAttestations && wire.Unmarshal(payload, &poll) == nil:
 		return s.attestationRelay.ServePoll(poll), nil
 	case kind == wire.KindFindGene && wire.Unmarshal(payload, &gene) == nil:

@@ -39,7 +39,10 @@ func (s *server) getFollowUp(ctx context.Context, input *queryPath) (*output[cli
 
 // readFollowUpLinks returns the links of a record that the caller may read.
 func (s *server) readFollowUpLinks(ctx context.Context, record *answer.Record) (client.FollowUpLinks, error) {
-	states, err := s.followUps.ListStates(ctx, record)
+	states, err := s.followUps.ListStates(ctx, record, func(part *answer.Inputs) bool {
+		origin, _, _ := s.findOrigin(part, func(string) (*answer.Record, error) { return record, nil })
+		return origin != nil
+	})
 	if err != nil {
 		return client.FollowUpLinks{}, markUnavailable(err)
 	}

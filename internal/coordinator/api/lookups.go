@@ -8,7 +8,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -60,7 +59,7 @@ func (s *server) registerLookupOperations() {
 		session := getSession(ctx)
 		return &output[client.Session]{client.Session{
 			Subject: session.Subject, Hospital: session.Hospital, Role: string(session.Role), ExpiresAt: session.ExpiresAt,
-			HasFollowUps: followup.IsSupported(),
+			HasFollowUps: true,
 		}}, nil
 	})
 }

@@ -65,3 +65,10 @@ func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
 		}
 	}
 }
+
+// HasHiddenSites reports whether the network may hide a healthy site from this entry.
+func (e *Entry) HasHiddenSites() bool {
+	return callMachine(e, func(now time.Duration) bool {
+		return slices.ContainsFunc(e.machine.trackedSites, func(site *siteTracker) bool { return e.machine.observeSite(site, now) == siteUnknown })
+	})
+}

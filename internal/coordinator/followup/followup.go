@@ -18,29 +18,21 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
 const (
 	// Lifetime is how long after the first answer the network waits for its sites.
-	Lifetime = 7 * 24 * time.Hour
-	// minNetworkVersion is the first whose store nodes accept the index names.
-	minNetworkVersion = 4
-
+	Lifetime    = 7 * 24 * time.Hour
 	idSeparator = ":follow-up-"
 	idHashBytes = 6
 	// maxIDPrefixLength keeps the id of a further answer within 128 characters.
 	maxIDPrefixLength = 128 - len(idSeparator) - 2*idHashBytes
 )
-
-// IsSupported reports whether every node of the network knows follow-ups.
-func IsSupported() bool { return config.GetNetworkVersion() >= minNetworkVersion }
 
 // Service requests follow-ups and reads their states. It is safe for concurrent use.
 type Service struct {
@@ -119,10 +111,12 @@ const (
 	causeLifetime   = "lifetime"
 	causeAccess     = "access"
 	causeDefinition = "definition"
+	causeDeparture  = "departure"
 )
 
 var messagesByCause = map[string]string{
-	causeLifetime:   "The missing sites did not return within seven days.",
+	causeLifetime:   "The missing sites sent no sufficient evidence within seven days.",
+	causeDeparture:  "The missing sites have left the network. A new query is answered without them.",
 	causeAccess:     "The requester's access was revoked before the missing sites returned.",
 	causeDefinition: "The network's therapies or vocabulary changed, and no longer allow this profile.",
 }
@@ -143,30 +137,6 @@ func describeAbsent(first *answer.Record) client.FollowUp {
 		message = "No site that can return could change this answer."
 	}
 	return client.FollowUp{State: client.FollowUpNone, FirstQueryID: first.Inputs.QueryID, Message: message}
-}
-
-func describeSaved(first, further *answer.Record) (client.FollowUp, error) {
-	state := client.FollowUp{
-		State: client.FollowUpUnchanged, FirstQueryID: first.Inputs.QueryID, QueryID: further.Inputs.QueryID,
-		Message: "Missing sites have returned, and the suggestion is the same.",
-	}
-	switch {
-	case isChanged(first, further):
-		state.State, state.Message = client.FollowUpChanged, "Missing sites have returned, and the result has changed."
-	case further.Decision.HasFigures() && !first.Decision.HasFigures():
-		state.Message = "Missing sites have returned. No therapy is suggested, but the further answer now has figures."
-	case len(further.Decision.Ranking) == 0:
-		state.Message = "Missing sites have returned, but still no therapy is suggested."
-	}
-	decoded, err := (&client.Response{Body: further.AnswerJSON()}).DecodeAnswer()
-	if err != nil {
-		return state, err
-	}
-	state.Headline = answertext.NewView(decoded).Headline
-	for _, row := range decoded.Ranking {
-		state.Therapies = append(state.Therapies, row.Therapy)
-	}
-	return state, nil
 }
 
 func (s *Service) describeRequest(ctx context.Context, first *answer.Record, requested request) (client.FollowUp, error) {
@@ -196,7 +166,8 @@ func (s *Service) GetState(ctx context.Context, first *answer.Record) (client.Fo
 }
 
 // ListStates returns the requested follow-ups of record and of the further queries of its consultation.
-func (s *Service) ListStates(ctx context.Context, record *answer.Record) ([]client.FollowUp, error) {
+// Anyone can choose the id of such a query, so isFurtherQuery must confirm each.
+func (s *Service) ListStates(ctx context.Context, record *answer.Record, isFurtherQuery func(*answer.Inputs) bool) ([]client.FollowUp, error) {
 	if record.Inputs.MethodVersion < minMethodVersion {
 		return nil, nil
 	}
@@ -216,7 +187,7 @@ func (s *Service) ListStates(ctx context.Context, record *answer.Record) ([]clie
 			}
 		}
 		requested := entries.findRequest(first)
-		if requested.grant == nil || first.Inputs.Hospital != record.Inputs.Hospital { // anyone can choose a derived id
+		if requested.grant == nil || first != record && !isFurtherQuery(first.Inputs) {
 			continue
 		}
 		state, err := s.describeRequest(ctx, first, requested)

@@ -9,7 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/method/tally"
 )
 
-// minMethodVersion is that of the answers from minNetworkVersion on.
+// minMethodVersion is that of the first release with follow-ups.
 const minMethodVersion = answer.MethodVersion4
 
 // severity is what the absence of sites that can return costs an answer.
@@ -134,45 +134,4 @@ func isChanged(first, further *answer.Record) bool {
 		return slices.Sorted(slices.Values(record.Decision.ListLeadingSet()))
 	}
 	return !slices.Equal(listSuggested(first), listSuggested(further))
-}
-
-// verdict says how far a new answer closes the gap of the first.
-type verdict int
-
-const (
-	// verdictNoProgress means that no site of the gap has returned, or that absent sites still cause an escalation.
-	verdictNoProgress verdict = iota
-	// verdictPartial means that some have returned, and that others could still change the result.
-	verdictPartial
-	// verdictFigures is verdictPartial, for an answer with figures in place of an escalation that the gap caused.
-	verdictFigures
-	verdictComplete
-)
-
-// judgeCandidate also returns the sites whose return is a reason to ask again. returnedSites holds the sites of first that
-// an earlier attempt has heard. In a large gap some site is late in every attempt, which does not undo its return.
-func judgeCandidate(first gap, candidate *answer.Record, returnedSites map[string]bool) (_ verdict, awaitedSites []string) {
-	current := findGap(candidate)
-	if current.severity == severityEscalated {
-		return verdictNoProgress, current.siteNames
-	}
-	couldChangeResult := false
-	for index := range candidate.Inputs.Sites {
-		if site := &candidate.Inputs.Sites[index]; first.hasSite(site.Name) && canReturn(site) {
-			awaitedSites = append(awaitedSites, site.Name)
-			isOnlyLate := returnedSites[site.Name] && (site.Reason == evidence.ReasonLate || site.Reason == evidence.ReasonShed)
-			couldChangeResult = couldChangeResult || current.hasSite(site.Name) && !isOnlyLate
-		}
-	}
-	switch {
-	case len(awaitedSites) == len(first.siteNames):
-		return verdictNoProgress, awaitedSites
-	case current.severity != severityNone && !candidate.Decision.HasFigures():
-		return verdictPartial, current.siteNames
-	case !couldChangeResult:
-		return verdictComplete, awaitedSites
-	case first.severity == severityEscalated:
-		return verdictFigures, awaitedSites
-	}
-	return verdictPartial, awaitedSites
 }

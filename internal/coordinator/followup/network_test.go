@@ -48,6 +48,8 @@ type fakeSite struct {
 	absence evidence.Reason
 	// isTied gives the taxane the response rate of platinum.
 	isTied bool
+	// isOneStratum makes the therapies comparable within the site.
+	isOneStratum, hasLeft bool
 }
 
 func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
@@ -71,6 +73,10 @@ func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
 		if s.isTied {
 			result.Packet.Responders[1], result.Packet.NonResponders[1] = 3*eighth, eighth
 		}
+		if s.isOneStratum {
+			excess, overlap := evidence.StratumScale*(3*eighth-result.Packet.Responders[1])/2, evidence.StratumScale*2*eighth
+			result.Packet.Excess, result.Packet.Overlap = append([]int32{excess, -excess}, others...), append([]int32{overlap, overlap}, others...)
+		}
 	}
 	return result
 }
@@ -90,6 +96,8 @@ type coordinator struct {
 	handler   *api.Handler
 	kill      context.CancelFunc
 	isUnready bool
+	// hasFailedPath hides the first site from the coordinator.
+	hasFailedPath bool
 }
 
 // network is real API handlers and workers on fake sites, in virtual time. It implements backend.Backend and followup.Peers.
@@ -164,9 +172,19 @@ func (n *network) startCoordinator(name string) {
 		Name: name, Backend: n, GetDefinitions: n.definitions.Load, Store: n.store, Network: &config.Network{}, Logger: logger,
 		GetTime: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
 	}))
-	n.runLocked(func() { n.coordinators[name] = &coordinator{handler: handler, kill: cancel} })
+	started := &coordinator{handler: handler, kill: cancel}
+	n.runLocked(func() { n.coordinators[name] = started })
 	go handler.RunFollowUps(ctx, followup.WorkerOptions{
-		Name: name, Peers: n, Logger: logger, ListSites: func() []client.SiteStatus { return n.GetStatus().Sites },
+		Name: name, Peers: n, Logger: logger,
+		CanSave: func() (canSave bool) {
+			n.runLocked(func() { canSave = !started.isUnready })
+			return canSave
+		},
+		ListSites: func() []client.SiteStatus {
+			sites := n.GetStatus().Sites
+			n.runLocked(func() { sites[0].Online = sites[0].Online && !started.hasFailedPath })
+			return sites
+		},
 	})
 }
 
@@ -183,7 +201,9 @@ func (n *network) ListConnected() (names []string) {
 }
 
 func (n *network) IsReady(_ context.Context, name string) (isReady bool) {
-	n.runLocked(func() { isReady = n.coordinators[name] != nil && !n.coordinators[name].isUnready })
+	n.runLocked(func() {
+		isReady = n.coordinators[name] != nil && !n.coordinators[name].isUnready && !n.coordinators[name].hasFailedPath
+	})
 	return isReady
 }
 
@@ -209,12 +229,17 @@ func (n *network) Submit(ctx context.Context, query backend.Query) (*answer.Reco
 		inputs.MethodVersion = answer.MethodVersion3
 	}
 	for index, site := range n.sites {
-		inputs.Sites = append(inputs.Sites, site.buildResult(query))
-		inputs.Sites[index].Name = formatSiteName(index)
+		if result := site.buildResult(query); !site.hasLeft {
+			result.Name = formatSiteName(index)
+			inputs.Sites = append(inputs.Sites, result)
+		}
 	}
 	record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
-	if err := backendtest.SaveIndexNames(ctx, n.store, query, record); err != nil {
-		return nil, err
+	n.mutex.Unlock() // The index names can depend on a call of Get.
+	err := backendtest.SaveIndexNames(ctx, n.store, query, record)
+	n.mutex.Lock()
+	if saved := n.records[query.ID]; saved != nil || err != nil {
+		return saved, err
 	}
 	n.records[query.ID] = require.Value(answer.DecodeRecord(record.Encode()))
 	return record, n.errorAfterSave

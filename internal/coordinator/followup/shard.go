@@ -32,9 +32,9 @@ const (
 type shard struct {
 	*worker
 	index int
-	// tasks is in the order of the next attempts. isKnown holds the ids of the tasks, and of those that have ended.
+	// tasks is in the order of the next attempts. isKnown holds the events that the scans have seen.
 	tasks                     []*task
-	isKnown                   map[string]bool
+	isKnown                   map[event]bool
 	scannedAt, fullyScannedAt time.Time
 }
 
@@ -77,21 +77,26 @@ func (s *shard) scanEvents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wasKnown, isClosed, tasks := s.isKnown, map[string]bool{}, s.tasks
+	wasKnown, tasks := s.isKnown, slices.DeleteFunc(slices.Clone(s.tasks), func(t *task) bool { return t.isFinished })
 	s.scannedAt = startedAt
 	if isFull {
-		s.fullyScannedAt, s.isKnown = startedAt, map[string]bool{}
+		s.fullyScannedAt, s.isKnown = startedAt, map[event]bool{}
 	}
+	hasTask, isListed, isClosed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, t := range tasks {
+		hasTask[t.firstID] = true
+	}
+	// An id is opened again if its first request lost the race for it, so the task of that request may have ended.
 	for _, listed := range slices.Backward(events) {
 		if listed.kind == eventClosed {
 			isClosed[listed.queryID] = true
-		} else if !wasKnown[listed.queryID] && !s.isKnown[listed.queryID] {
-			tasks = append(tasks, &task{firstID: listed.queryID})
+		} else if !wasKnown[listed] && !hasTask[listed.queryID] {
+			tasks, hasTask[listed.queryID] = append(tasks, &task{firstID: listed.queryID}), true
 		}
-		s.isKnown[listed.queryID] = true
+		s.isKnown[listed], isListed[listed.queryID] = true, true
 	}
 	s.setTasks(slices.DeleteFunc(tasks, func(t *task) bool {
-		isTooOld := !s.isKnown[t.firstID] || t.isLoaded() && now.After(t.expiresAt)
+		isTooOld := isFull && !isListed[t.firstID] || t.isLoaded() && now.After(t.expiresAt)
 		return isClosed[t.firstID] || isTooOld
 	}))
 	return nil

@@ -54,7 +54,8 @@ type task struct {
 	forcedAt time.Time
 	// figuresFoundAt is zero, or the time of the first verdictFigures.
 	figuresFoundAt time.Time
-	isFinished     bool
+	// haveSitesLeft is set after verdictDeparted.
+	haveSitesLeft, isFinished bool
 }
 
 func (t *task) isLoaded() bool { return !t.expiresAt.IsZero() }
@@ -153,12 +154,18 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 		t.isFinished = err == nil
 		return nil, err
 	}
+	finishTask := func(cause string) error {
+		err := w.endRequest(ctx, first, cause)
+		t.isFinished = err == nil
+		return err
+	}
+	if t.haveSitesLeft {
+		return nil, finishTask(causeDeparture)
+	}
 	definition, inputs := w.GetDefinitions().Active, first.Inputs
 	canonical, err := definition.NormalizeProfile(inputs.Profile, func(string) bool { return true })
 	if err != nil {
-		err = w.endRequest(ctx, first, causeDefinition)
-		t.isFinished = err == nil
-		return nil, err
+		return nil, finishTask(causeDefinition)
 	}
 	return &backend.Query{
 		ID: p.furtherID, Profile: canonical, Definition: definition, RequestDigest: computeRequestDigest(t.firstID),
@@ -169,7 +176,7 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 		Timeout: client.MaxTimeout, IsBackground: true,
 		PrepareSave: func(candidate *answer.Record) ([]string, error) {
 			now := w.GetTime()
-			if !t.acceptCandidate(findGap(first), candidate, t.expiresAt.Sub(now)) {
+			if !t.acceptCandidate(first, candidate, t.expiresAt.Sub(now)) {
 				return nil, backend.ErrDiscarded
 			}
 			indexNames := []string{w.formatEventName(eventClosed, t.firstID)}
@@ -181,25 +188,23 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 	}, nil
 }
 
-func (t *task) recordReturns(first gap, candidate *answer.Record) {
+// acceptCandidate reports whether candidate is to be the follow-up, and otherwise notes what to wait for.
+func (t *task) acceptCandidate(first, candidate *answer.Record, remainingLifetime time.Duration) bool {
+	changes := compareSites(first, candidate)
+	judged, awaitedSites := judgeCandidate(first, candidate, &changes, t.returnedSites)
+	t.awaitedSites = awaitedSites
 	if t.returnedSites == nil {
 		t.returnedSites = map[string]bool{}
 	}
-	for index := range candidate.Inputs.Sites {
-		if site := &candidate.Inputs.Sites[index]; site.IsHeard() && first.hasSite(site.Name) {
-			t.returnedSites[site.Name] = true
-		}
+	for _, name := range changes.returned {
+		t.returnedSites[name] = true
 	}
-}
-
-// acceptCandidate reports whether candidate is to be the follow-up, and otherwise notes what to wait for.
-func (t *task) acceptCandidate(first gap, candidate *answer.Record, remainingLifetime time.Duration) bool {
-	judged, awaitedSites := judgeCandidate(first, candidate, t.returnedSites)
-	t.awaitedSites = awaitedSites
-	t.recordReturns(first, candidate)
 	delay := remainingLifetime - finalPeriod
 	switch judged {
 	case verdictNoProgress:
+		return false
+	case verdictDeparted:
+		t.haveSitesLeft, t.forcedAt = true, time.Now()
 		return false
 	case verdictComplete:
 		return true

@@ -19,7 +19,7 @@ const (
 	// assignmentInterval bounds the time until another coordinator takes the shards of one that has failed.
 	assignmentInterval = 10 * time.Second
 	readinessTimeout   = 2 * time.Second
-	// candidateCount is how many of the connected coordinators can take a shard.
+	// candidateCount is how many of the connected coordinators can take a shard although they do not reach every site.
 	candidateCount = 3
 )
 
@@ -27,15 +27,17 @@ const (
 type Peers interface {
 	// ListConnected returns the names of the connected ones, in any order.
 	ListConnected() []string
-	// IsReady reports whether the named one, which can be the caller, responds that it can save answers.
+	// IsReady reports whether the named one, which can be the caller, responds that it can save answers and that no failed path hides a site from it.
 	IsReady(ctx context.Context, name string) bool
 }
 
 // WorkerOptions configures RunWorker.
 type WorkerOptions struct {
 	// Name is the coordinator's name.
-	Name      string
-	Peers     Peers
+	Name  string
+	Peers Peers
+	// CanSave reports whether this coordinator can save answers.
+	CanSave   func() bool
 	ListSites func() []client.SiteStatus
 	Logger    *slog.Logger
 	// Metrics may be nil.
@@ -81,30 +83,25 @@ func (s *Service) RunWorker(ctx context.Context, options WorkerOptions) {
 	}
 }
 
-// assignShards gives each shard to the first ready coordinator in its rendezvous order. Coordinators with different
-// views can both take a shard, which only repeats queries.
+// assignShards gives each shard to the first ready coordinator in its rendezvous order, and also to those before it that
+// reach only some sites. Several coordinators on one shard only repeat queries.
 func (w *worker) assignShards(ctx context.Context) (isAssigned [shardCount]bool) {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	if !w.Peers.IsReady(ctx, w.Name) {
+	if !w.CanSave() {
 		return isAssigned
 	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
 	checkByPeer, peerNames := map[string]func() bool{}, w.Peers.ListConnected()
-	for _, name := range peerNames {
+	for _, name := range append(slices.Clip(peerNames), w.Name) {
 		checkByPeer[name] = sync.OnceValue(func() bool { return w.Peers.IsReady(ctx, name) })
 	}
-	var predecessors [shardCount][]string
-	for shardIndex := range predecessors {
-		predecessors[shardIndex] = listPredecessors(shardIndex, w.Name, peerNames)
-		if len(predecessors[shardIndex]) < candidateCount {
-			for _, name := range predecessors[shardIndex] {
-				go checkByPeer[name]() // a silent peer must not use up the timeout of the others
-			}
-		}
+	for _, check := range checkByPeer {
+		go check() // a silent peer must not use up the timeout of the others
 	}
-	isPeerReady := func(name string) bool { return checkByPeer[name]() }
-	for shardIndex, names := range predecessors {
-		isAssigned[shardIndex] = len(names) < candidateCount && !slices.ContainsFunc(names, isPeerReady)
+	isReady := func(name string) bool { return checkByPeer[name]() }
+	for shardIndex := range isAssigned {
+		names := listPredecessors(shardIndex, w.Name, peerNames)
+		isAssigned[shardIndex] = (len(names) < candidateCount || isReady(w.Name)) && !slices.ContainsFunc(names, isReady)
 	}
 	return isAssigned
 }

@@ -33,7 +33,8 @@ func TestOpenViewsShowTheFollowUp(t *testing.T) {
 
 	c.update(func() { c.scenario.offlineCount = 0 })
 	go c.apiHandler.RunFollowUps(t.Context(), followup.WorkerOptions{
-		Peers: soleCoordinator{}, Logger: slog.New(slog.DiscardHandler), ListSites: func() []client.SiteStatus { return c.GetStatus().Sites },
+		Peers: soleCoordinator{}, CanSave: func() bool { return true },
+		Logger: slog.New(slog.DiscardHandler), ListSites: func() []client.SiteStatus { return c.GetStatus().Sites },
 	})
 	for name, b := range tabsByName {
 		b.waitUntil(`!document.querySelector(".follow-up.pending")`)

@@ -20,6 +20,8 @@ type Grant struct {
 	IsUnlimited bool   `cbor:"3,keyasint,omitempty"`
 	// NameHashes holds hashName of each name under which the requester can be blocked.
 	NameHashes []uint32 `cbor:"4,keyasint"`
+	// UnblockedCount is the length of Registry.UnblockedRequesters when the grant was made.
+	UnblockedCount uint32 `cbor:"5,keyasint,omitempty"`
 }
 
 func hashName(name string) uint32 { return uint32(xxhash.Sum64String(FoldRequester(name))) }
@@ -27,6 +29,9 @@ func hashName(name string) uint32 { return uint32(xxhash.Sum64String(FoldRequest
 // NewGrant returns the grant of session, which Authenticate and SelectUser returned for token.
 func (a *Authenticator) NewGrant(token string, session *Session) Grant {
 	grant, names := Grant{RestoreID: a.GetRestoreID(), IsUnlimited: session.Unlimited}, session.ListNames()
+	if snapshot := a.snapshot.Load(); snapshot != nil {
+		grant.UnblockedCount = uint32(len(snapshot.UnblockedRequesters))
+	}
 	if !isJWT(token) {
 		grant.TokenID = ComputeTokenID(token)
 	}
@@ -50,8 +55,9 @@ func (a *Authenticator) CheckGrant(requester string, grant Grant) error {
 	isGrantToken := func(record TokenRecord) bool { return record.ID() == grant.TokenID }
 	isGrantIssuer := func(i *issuer) bool { return strings.HasPrefix(requester, i.Hospital+"/"+i.Name+":") }
 	isIssued, isRestored := grant.TokenID != "", grant.RestoreID < snapshot.storeRestoreID
+	laterBlocks := snapshot.UnblockedRequesters[min(int(grant.UnblockedCount), len(snapshot.UnblockedRequesters)):]
 	switch {
-	case slices.ContainsFunc(snapshot.BlockedRequesters, isGrantName):
+	case slices.ContainsFunc(snapshot.BlockedRequesters, isGrantName), slices.ContainsFunc(laterBlocks, isGrantName):
 		return fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, requester)
 	case !isIssued && !slices.ContainsFunc(*a.issuers.Load(), isGrantIssuer):
 		return fmt.Errorf("%w: the issuer of %s was removed", ErrNoAccess, requester)

@@ -27,17 +27,22 @@ func TestGrantEndsWithABlockOfAnyNameOrWithItsIssuer(t *testing.T) {
 			return authenticator.CheckGrant(session.Requester(), grant)
 		}
 	}
-	checkPerson, checkUser := newCheck(personToken), newCheck(serviceToken)
-	for name, checkGrant := range map[string]func() error{
-		"north/north-sso:u1": checkPerson, "north/north-sso:Lee@north.example": checkPerson, "north/ehr": checkUser, "north/ehr#lee": checkUser,
+	for name, token := range map[string]string{
+		"north/north-sso:u1": personToken, "north/north-sso:Lee@north.example": personToken, "north/ehr": serviceToken, "north/ehr#lee": serviceToken,
 	} {
+		checkGrant := newCheck(token)
 		require.NoError(t, checkGrant())
 		require.NoError(t, SetBlocked(t.Context(), store, name, true))
 		if err := checkGrant(); !errors.Is(err, ErrNoAccess) {
 			t.Errorf("after a block of %s, the error is %v", name, err)
 		}
 		require.NoError(t, SetBlocked(t.Context(), store, name, false))
+		if err := checkGrant(); !errors.Is(err, ErrNoAccess) {
+			t.Errorf("after the end of a block of %s, the error is %v", name, err)
+		}
 	}
+	checkPerson := newCheck(personToken)
+	require.NoError(t, checkPerson())
 	authenticator.SetIssuers(t.Context(), nil)
 	if err := checkPerson(); !errors.Is(err, ErrNoAccess) {
 		t.Errorf("after the removal of the issuer, the error is %v", err)

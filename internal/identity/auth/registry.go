@@ -30,6 +30,8 @@ type Registry struct {
 	RevokedIDs []string `json:"revoked_ids"`
 	// BlockedRequesters lose access with every token, including their provider's JWTs.
 	BlockedRequesters []string `json:"blocked_requesters"`
+	// UnblockedRequesters only grows. It lists each block that has ended, so that the grants from before it stay ended.
+	UnblockedRequesters []string `json:"unblocked_requesters,omitempty"`
 	// UnlimitedRequesters holds, folded, each requester that has had an unlimited or per-user clinician token. They have no single profile history.
 	UnlimitedRequesters []string `json:"unlimited_requesters,omitempty"`
 	// RestoreID is the version of kv.RestoreKey at the last ResumeAccess.
@@ -294,6 +296,7 @@ func SetBlocked(ctx context.Context, store kv.Client, requester string, isBlocke
 			registry.BlockedRequesters = insertSorted(registry.BlockedRequesters, requester)
 		case slices.ContainsFunc(registry.BlockedRequesters, isRequester):
 			registry.BlockedRequesters = slices.DeleteFunc(registry.BlockedRequesters, isRequester)
+			registry.UnblockedRequesters = append(registry.UnblockedRequesters, requester)
 		default:
 			return errors.New(requester + " is not blocked")
 		}
