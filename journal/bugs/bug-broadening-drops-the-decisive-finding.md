@@ -9,3 +9,5 @@ A model tester found it: PIK3CA likewise displaced RAS wild-type in bowel cancer
 **Test.** `TestBroadeningKeepsTheFindingThatDecidesInTheCancerType`, `TestNoProfileIsBroadenedToAPrecursorLesion`.
 
 **Cost.** Up to two more queries in a consultation.
+
+The earlier therapy was also dropped before a second finding that selects no therapy. It now outlasts one (`TestHistoryOutlastsAFindingThatSelectsNoTherapy`).

@@ -21,7 +21,7 @@ func TestNamedDimensionsAreNormalized(t *testing.T) {
 		{profile.Profile{Line: 2, TherapyLevel: "Class"}, "LUAD|||2"},
 		{profile.Profile{ECOG: "ECOG 3", TherapyLevel: "regimens"}, "LUAD||||response|ecog=2+|level=regimen; ecog 3+"},
 		{profile.Profile{After: "Tagrisso", Endpoint: "alive_12m"}, "LUAD||||alive_12m|after=osimertinib"},
-		{profile.Profile{After: "EGFR TKI", Line: 2}, "LUAD||||response|after=egfr_inhibitor; line 2; prior therapy: egfr tki"},
+		{profile.Profile{After: "EGFR TKI", Line: 2}, "LUAD||||response|after=egfr_inhibitor; line 2"},
 		{profile.Profile{After: "osimertinib", PriorTherapies: []string{"osimertinib", "taxane"}}, "LUAD||||response|after=osimertinib; prior therapy: taxane"},
 		{profile.Profile{After: "FOLFOX"}, "after"},
 		{profile.Profile{After: "denosumab"}, "after"},

@@ -67,7 +67,8 @@ func (d *Definition) normalizePriorTherapies(input, canonical profile.Profile) (
 	}
 	// Sites match "ADT" as its whole class, of which only a part has failed.
 	if subclass, _ := eligibility.FindSubclass(input.After); subclass != "" && canonical.After != "" {
-		names = append(names, subclass)
+		subclassNames, _ := d.ParsePriorTherapy(subclass) // a canonical name is valid
+		names = append(names, subclassNames...)
 	}
 	names = slices.Concat(names, listUnnamedDrugs(failedPhases), d.listSalvageNames(canonical, failedPhases))
 	slices.Sort(names)
@@ -124,6 +125,9 @@ func (d *Definition) parsePriorTherapy(text string) (names []string, phases []ph
 		}
 	} else {
 		if drugs == nil {
+			drugs = findAffixedClass(text)
+		}
+		if drugs == nil {
 			drugs = d.completeAbbreviation(text)
 		}
 		if drugs == nil {
@@ -135,6 +139,16 @@ func (d *Definition) parsePriorTherapy(text string) (names []string, phases []ph
 		names = append(names, d.listPhaseNames(p, len(drugs) == 1)...)
 	}
 	return names, phases, nil
+}
+
+// findAffixedClass reads a canonical name such as "adjuvant alkylating_agent", of which the drug dictionary would also skip the last word.
+func findAffixedClass(text string) []drug.Drug {
+	name := strings.TrimPrefix(strings.TrimPrefix(text, eligibility.AdjuvantPrefix), eligibility.NeoadjuvantPrefix)
+	name = strings.TrimSuffix(name, eligibility.UnnamedDrugSuffix)
+	if drugs := drug.FindListedDrugs(name); len(drugs) == 1 && drugs[0].Class == name {
+		return drugs
+	}
+	return nil
 }
 
 // listPhaseNames omits a supportive drug unless isOnlyDrug is set. A drug with a prefix has not failed, so its therapy is not listed.

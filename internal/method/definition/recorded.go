@@ -2,8 +2,10 @@ package definition
 
 import (
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -23,8 +25,8 @@ func CanBeRecordedAs(p, recorded profile.Profile) bool {
 	return p.Equal(recorded)
 }
 
-// isDrugOfAny reports whether name is a drug that belongs to another one of therapyNames.
+// isDrugOfAny reports whether name is a named or unnamed drug that belongs to another one of therapyNames.
 func isDrugOfAny(name string, therapyNames []string) bool {
-	drugs := drug.FindListedDrugs(name)
+	drugs := drug.FindListedDrugs(strings.TrimSuffix(name, eligibility.UnnamedDrugSuffix))
 	return len(drugs) == 1 && slices.ContainsFunc(therapyNames, func(other string) bool { return other != name && drugs[0].BelongsTo(other) })
 }

@@ -60,12 +60,18 @@ func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 	current = addStep("any_ecog", current, d.relaxDimension(profile.DimensionECOG))
 	current = addStep(RelaxationNoTestResult, current, rater.relaxTestResults)
 	current = addStep("parent_type", current, d.relaxCancerType)
-	current = addStep("variant_class", current, relaxVariants)
-	both := addStep("any_history", current, d.relaxDimension(profile.DimensionAfter))
+	both := addStep("variant_class", current, relaxVariants)
+	// The history decides more than a finding that selects no therapy.
+	if both.Profile.After != "" && rater.hasSelectingSecondFinding(both.Profile) {
+		both = addStep("any_history", both, d.relaxDimension(profile.DimensionAfter))
+	}
 	current = addStep(relaxationOneFinding, both, rater.relaxSecondFinding)
+	keepsBoth := current.Name == both.Name
+	if current = addStep("any_history", current, d.relaxDimension(profile.DimensionAfter)); keepsBoth {
+		both = current
+	}
 	addStep(relaxationOtherFinding, both, rater.relaxKeptFinding(current.Profile))
 	addStep(relaxationOtherTest, current, matchEquivalents)
-	keepsBoth := current.Name == both.Name
 	current = addStep("no_finding", current, rater.relaxLastFinding)
 	current = addStep("any_line", current, d.relaxDimension(profile.DimensionLine))
 	addStep("any_stage", current, d.relaxDimension(profile.DimensionStage))
@@ -77,6 +83,11 @@ func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 		}
 	}
 	return steps
+}
+
+func (d *Definition) hasSelectingSecondFinding(p profile.Profile) bool {
+	cancerType := p.GetPatientCancerType()
+	return len(p.Biomarkers) > 1 && d.rateFinding(cancerType, d.sortFindings(cancerType, p.Biomarkers)[1]).IsSelecting
 }
 
 // relaxKeptFinding returns the function that matches only the finding that relaxSecondFinding has dropped from relaxed.

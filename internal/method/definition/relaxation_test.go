@@ -165,3 +165,15 @@ func TestNoProfileIsBroadenedToAPrecursorLesion(t *testing.T) {
 		require.Equal(t, definition.ListBroaderProfiles(p)[0].CancerType, "BILIARY_TRACT")
 	}
 }
+
+func TestHistoryOutlastsAFindingThatSelectsNoTherapy(t *testing.T) {
+	definition := DefaultDefinition()
+	for report, expected := range map[string]string{"EGFR L858R; KRAS G12D": "one_finding any_history", "EGFR L858R; PIK3CA E545K": "one_finding any_history", "EGFR L858R; BRCA2 loss": "any_history one_finding"} {
+		var names []string
+		canonical := require.Value(definition.NormalizeProfile(profile.Profile{CancerType: "NSCLC", Biomarkers: []profile.Biomarker{{Gene: report}}, After: "osimertinib"}, nil))
+		for _, step := range definition.ListRelaxations(canonical) {
+			names = append(names, step.Name)
+		}
+		require.Equal(t, strings.Join(names, " "), expected)
+	}
+}

@@ -1,0 +1,52 @@
+package definition
+
+import (
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// A broader query and a follow-up submit the canonical form again.
+func TestCanonicalPriorTherapyWithAnAffixIsItsOwnCanonicalForm(t *testing.T) {
+	definition, isChecked := DefaultDefinition(), map[string]bool{}
+	checkNames := func(names ...string) {
+		slices.Sort(names)
+		canonical, err := definition.NormalizeProfile(profile.Profile{CancerType: "CUP", PriorTherapies: names, TherapyLevel: profile.LevelRegimen}, nil)
+		if err != nil || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(canonical.PriorTherapies, name) }) {
+			t.Errorf("%q gives %q, error %v", names, canonical.PriorTherapies, err)
+		}
+	}
+	for _, d := range slices.DeleteFunc(drug.ListDrugs(), drug.Drug.IsSupportive) {
+		checkNames(eligibility.AdjuvantPrefix + d.Name)
+		if class := (drug.Drug{Name: d.Class, Class: d.Class}); !isChecked[d.Class] {
+			isChecked[d.Class] = true
+			if checkNames(eligibility.NeoadjuvantPrefix + d.Class); eligibility.HasOrderOfUse(class) {
+				checkNames(d.Name, d.Class+eligibility.UnnamedDrugSuffix)
+			}
+		}
+	}
+}
+
+func TestAdjuvantTherapyIsNotProposedAsAfter(t *testing.T) {
+	p := profile.Profile{CancerType: "COAD"}
+	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"adjuvant FOLFOX"}), "")
+	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"FOLFIRI", "adjuvant FOLFOX"}), "irinotecan")
+}
+
+func TestCanonicalFormOfAPartlyNamedHistoryIsStable(t *testing.T) {
+	definition := DefaultDefinition()
+	for _, input := range []profile.Profile{
+		{CancerType: "PRAD", After: "ADT"}, {CancerType: "LUAD", After: "EGFR TKI"}, {CancerType: "COAD", PriorTherapies: []string{"taxanes", "docetaxel"}},
+	} {
+		input.TherapyLevel = profile.LevelRegimen
+		byRegimen := require.Value(definition.NormalizeProfile(input, nil))
+		require.Equal(t, require.Value(definition.NormalizeProfile(byRegimen, nil)).Equal(byRegimen), true)
+		byRegimen.TherapyLevel = ""
+		byClass := require.Value(definition.NormalizeProfile(byRegimen, nil))
+		require.Equal(t, CanBeRecordedAs(byRegimen, byClass) && require.Value(definition.NormalizeProfile(byClass, nil)).Equal(byClass), true)
+	}
+}
