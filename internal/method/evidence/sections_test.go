@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -157,5 +158,21 @@ func TestParseReplyRejectsImpossibleSections(t *testing.T) {
 		if _, err := ParseReply(append(AppendReply(nil, new(newReplyWithSections())), section...), 3); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}
+	}
+}
+
+// Every count of this packet is at least as long as a valid one.
+func TestLargestReplyIsWithinTheLimit(t *testing.T) {
+	var counts Packet
+	counts.setArrays(slices.Repeat([]int32{StratumScale * MaxPatientCount}, packetArrayCount*MaxTherapyCount))
+	counts.PatientCount = MaxPatientCount
+	reply := Reply{State: Included, Packet: counts}
+	reply.Packet.Earlier = &counts
+	reply.Packet.Blocks = slices.Repeat([]Block{{strings.Repeat("X", MaxCancerTypeLength), counts}}, MaxBlockCount)
+	for pair := range MaxTherapyCount * MaxTherapyCount {
+		reply.Packet.Partners = append(reply.Packet.Partners, Partner{uint8(pair / MaxTherapyCount), uint8(pair % MaxTherapyCount), MaxPatientCount})
+	}
+	if length := len(Token{}) + len(AppendReply(nil, &reply)); length > MaxReplyBytes {
+		t.Errorf("the reply has %d bytes, above MaxReplyBytes %d", length, MaxReplyBytes)
 	}
 }

@@ -65,7 +65,7 @@ func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteR
 
 // chooseSeverities returns the severities at which a gather of siteCount sites waits for a reply, and at which it asks again. No answer records them.
 func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, requesting severity) {
-	likely := severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
+	likely := severity{z: likelyZScale / math.Sqrt(a.heard.packetCount)}
 	isSmallNetwork := siteCount <= smallNetworkSiteCount
 	switch {
 	case a.heard.packetCount < rarePacketCount, isSmallNetwork && a.leading == 0:
@@ -75,7 +75,7 @@ func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, 
 	case a.leading == 0:
 		return severity{z: max(likely.z, minEscalationZ)}, likely
 	}
-	return likely, likely
+	return severity{z: suggestionZRatio * likely.z}, likely
 }
 
 func newAnalysis(fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) *analysis {

@@ -22,11 +22,15 @@ const (
 	sparseCourseCount = 100
 )
 
-// waitZScale over the square root of the packet count replaces flagZ in the decision to wait, which no answer records.
-const waitZScale = 2
-
-// minEscalationZ is the least that an escalation takes in its place, because a needless one costs more than a wait.
-const minEscalationZ = 0.2
+// No answer records the next constants. journal/unsent-evidence.md has their measurements.
+const (
+	// likelyZScale over the square root of the packet count replaces flagZ in the decisions to wait and to ask again.
+	likelyZScale = 2
+	// An escalation waits with at least minEscalationZ, and a suggestion with only suggestionZRatio of the likely one:
+	// a wait often turns the first into a suggestion, and seldom changes the second, which has the flag either way.
+	minEscalationZ   = 0.4
+	suggestionZRatio = 0.5
+)
 
 // Up to smallNetworkSiteCount enrolled sites, most queries have no late site. An escalation can then afford to wait for
 // any possible change, and any answer to ask again for one.

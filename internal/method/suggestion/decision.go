@@ -67,6 +67,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	d := &Decision{Result: sites.NewEscalation(), methodVersion: inputs.MethodVersion, guidance: inputs.Guidance, companions: r.companions}
 	failures := sites.FindFailures()
 	failures.HasTooFewPatients = r.fit.Shown == 0
+	couldGainFigures := len(inputs.Therapies) > 0 && sites.CouldUnsentGiveFigures(failures, inputs.Sites)
 	var chosen choice
 	var analysis sensitivity.Result
 	// Below these minimums nothing in the answer depends on an outcome.
@@ -79,7 +80,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 		analysis = sensitivity.Analyze(inputs.MethodVersion, r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
 	} else if inputs.MethodVersion >= MethodVersion5 {
-		failures.IsDecisiveSiteMissing = sites.CouldUnsentGiveFigures(failures, inputs.Sites)
+		failures.IsDecisiveSiteMissing = couldGainFigures
 	}
 	if failures.AllowFigures() {
 		failures.HasNoBenefit = len(chosen.Therapies) == 0
@@ -88,6 +89,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 		d.setFigures(r, &chosen)
 	} else {
 		d.Advice = sites.AdviseWithoutFigures()
+		d.NeedsWithheld = couldGainFigures || analysis.NeedsWithheld
 	}
 	d.Reasons = failures.ListReasons()
 	d.setWarningSubjects(r)

@@ -195,12 +195,11 @@ func (t *Tally) couldEndOtherFailure(arriving Group) bool {
 	return t.isSiteCoverageLow() && (completesEvidence || completesPackets)
 }
 
-// AdviseWithoutFigures returns the advice for an answer without figures: whether the pending, the shed or the paying sites could give it some.
+// AdviseWithoutFigures returns the advice for an answer without figures: whether the pending or the shed sites could give it some.
 func (t *Tally) AdviseWithoutFigures() document.Advice {
 	canShedSitesHelp := t.Shed.HolderCount > 0 || t.Shed.SiteCount > 0 && t.isSiteCoverageLow()
 	return document.Advice{
 		ShouldWait:            t.couldGiveFigures(t.Pending) || t.couldEndOtherFailure(t.Pending),
 		ShedCouldChangeResult: canShedSitesHelp && t.couldGiveFigures(t.awaitable),
-		NeedsWithheld:         !t.isSiteCoverageLow() && !t.isEvidenceCoverageLow(),
 	}
 }

@@ -93,7 +93,7 @@ func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
 	isExcessive := func(*evidence.SiteResult) bool { return isRare || r.exceedsWithheldLimit() }
 	// A refusal costs neither points nor a round trip, but it lowers the site coverage.
 	r.takeWhile(evidence.RetryNever, evidence.RetryIfDecisive, r.refusePacket, func(site *evidence.SiteResult) bool {
-		return isExcessive(site) && float64(r.heard.siteCount-1) >= minSpareSiteCoverage*float64(r.whole.siteCount)
+		return !isRare && isExcessive(site) && float64(r.heard.siteCount-1) >= minSpareSiteCoverage*float64(r.whole.siteCount)
 	})
 	r.takeWhile(minRetry, evidence.RetryAlways, r.requestPacket, isExcessive)
 	r.takeWhile(evidence.RetryNever, evidence.RetryAlways, r.refusePacket, isExcessive)

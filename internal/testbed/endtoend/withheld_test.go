@@ -14,13 +14,15 @@ import (
 
 // formatStagedCases returns a case file with the given numbers of lung cancers in stages III and IV, and colon cancers in stage IV.
 func formatStagedCases(site string, patientCounts ...int) string {
+	// The lead is so large that no outcomes of a small site could change it, although only three others send counts.
+	courses := append(slices.Repeat([]string{"platinum,PR", "taxane,PD"}, 5), "platinum,PD", "taxane,PR")
 	var text strings.Builder
 	text.WriteString("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
 	for group, patientCount := range patientCounts {
 		for index := range patientCount {
 			// The sites must differ in their records, or they would count as duplicates.
 			fmt.Fprintf(&text, "%s-%d-%d,%s,1,%s,TP53:R%dH\n", site, group, index, [...]string{"LUAD,III", "LUAD,IV", "COAD,IV"}[group],
-				[...]string{"platinum,PR", "taxane,PD", "platinum,PR", "taxane,PR", "platinum,PD", "taxane,PD"}[index%6], site[len(site)-1]+byte(len(site)*10))
+				courses[index%len(courses)], site[len(site)-1]+byte(len(site)*10))
 		}
 	}
 	return text.String()

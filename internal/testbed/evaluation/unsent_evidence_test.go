@@ -221,5 +221,5 @@ func TestUnsentEvidenceChangesNoAnswerSilently(t *testing.T) {
 	requireWithin(t, "those of a rare profile", rareSilent.sum, 0, 0)
 	requireWithin(t, "answers that lack figures because a site was slow, %", needless.computePercent(), 0, 0.01)
 	requireWithin(t, "answers with figures, %", withFigures.computePercent(), 50, 100)
-	requireWithin(t, "flagged answers, %", flagged.computePercent(), 0, 25)
+	requireWithin(t, "flagged answers, %", flagged.computePercent(), 0, 30)
 }
