@@ -36,12 +36,14 @@ const (
 
 // The rules of method 5 for small rows. journal/small-rows.md has the measurements behind them.
 const (
-	// A row is small beside one with minAdditionCourses if it has fewer than that, or under 1/smallRowRatio of the other's courses.
-	smallRowRatio = 10
+	// A row is small beside one with minAdditionCourses if it has fewer than that, or under maxSmallCourses and under 1/smallRowRatio of the other's.
+	maxSmallCourses, smallRowRatio = 100, 10
 	// displacementRisk bounds the probability that any of the small rows, by chance, keeps a larger one with an equal rate out of the set.
 	displacementRisk = 0.025
-	// A small row of Constraints.Vetoing competes only if it leads the larger one by Margin with minRivalProbability.
-	minRivalProbability = 0.8
+	// A small row of Constraints.Vetoing competes only if it leads the larger one by Margin with minVetoProbability.
+	minVetoProbability = 0.8
+	// One with under 1/smallRowRatio of the courses causes no escalation if that probability is below maxLaggingProbability.
+	maxLaggingProbability = 0.2
 )
 
 // Minimums of the evidence. Those of a row and of a cancer type's own rates are privacy rules.
@@ -108,11 +110,37 @@ const (
 	// A large shift carries an effect to patients unlike those who received the therapy, in whom it may differ.
 	// So each shift also has a standard deviation of extrapolationRatio times its excess over maxOrdinaryShift.
 	extrapolationRatio, maxOrdinaryShift = 2, 1
-	// Overlaps determine the comparisons only approximately, so only sharedErrorShare of
+	// The sums determine the comparisons only approximately, so only sharedErrorShare of
 	// the sampling error that a score shares with the pooled rates cancels.
 	sharedErrorShare = 0.95
 	// maxPartnerCorrelation is the correlation of two therapies with the same courses. Below 1, it keeps the covariance invertible.
 	maxPartnerCorrelation = 0.98
+)
+
+// Constants of the shifts in method 5. journal/shared-strata.md has the measurements behind them.
+const (
+	// siteShiftVariance is the prior variance of the shift from a therapy's sites, beside that between sites.
+	siteShiftVariance = 0.1
+	// In the virtual strata, the shifts from strata have smallShiftVariance or caseMixVariance, with these prior weights. A sharper pattern has the weight 1.
+	smallShiftVariance, smallShiftWeight, largeShiftWeight = 0.03, 2.5, 0.5
+	// In a sharper pattern, therapies with the same strata share a shift of sharedShiftVariance, and each has its own of ownShiftVariance.
+	sharedShiftVariance, ownShiftVariance = 0.5, 0.04
+	// A therapy's prior variance grows to caseMixVariance as the share of its comparisons that are within strata falls from minComparedShare to 0.
+	minComparedShare = 0.3
+	// There are patternCount sharper patterns, if over minSeparateShare of the courses are outside the virtual strata.
+	patternCount, minSeparateShare = 4, 0.03
+	// In the first, two therapies at the mean distance have the affinity exp(-firstSharpness). Each further one cubes the affinities.
+	firstSharpness = 0.5
+	// The share of the courses that a pattern needs and that do not exist has surplusDeviation. One therapy adds at most maxSurplusShare of its own.
+	surplusDeviation, maxSurplusShare, maxSurplusZ = 0.06, 0.2, 3
+	// A pattern that accounts for the whole of large blocks gains explanationBonus in log prior over one that accounts for nothing.
+	explanationBonus = 15
+	// patternDeviation is the error of a pattern in a residual, as a difference of rates for each overlap that may be with other therapies than it says.
+	patternDeviation = 0.15
+	// No pattern is exact, so likelihoodExponent keeps one from taking all the weight.
+	likelihoodExponent = 0.5
+	// cancelledErrorShare is sharedErrorShare for the comparisons within strata.
+	cancelledErrorShare = 0.98
 )
 
 // Constants of a therapy's reach. journal/confined-therapies.md has the measurements behind them.
@@ -135,11 +163,17 @@ const (
 	fixedPointScale = 1 << 24
 	iterationCount  = 3
 	drawCount       = 1024
+	// scalingStepCount steps restore the overlaps in a pattern, in which minAffinity keeps each therapy connected.
+	scalingStepCount, minAffinity = 10, 0.001
+	// A hypothesis below minHypothesisWeight of the most probable one is left out.
+	minHypothesisWeight = 0.01
 	// A therapy that is over contenderZ standard deviations behind another is in no draw the best.
 	contenderZ = 3.5
 	// ridge is a variance that keeps the covariance of the scores invertible, and allows for the rounding of evidence.Packet.Excess.
 	ridge              = 0.01
 	minOutcomeVariance = 0.01
+	// Below minLogOddsSecantWidth, a tangent replaces the secant.
+	minLogOddsSecantWidth = 0.01
 	// minVarianceShare is the floor of both factors in computeChanceDeviation.
 	minVarianceShare = 0.1
 	// epsilon is the floor of a value that rounding or inconsistent counts can leave at or below 0.
@@ -195,7 +229,25 @@ var Constants = []document.Constant{
 
 // Version5Constants is Constants for method 5.
 var Version5Constants = slices.Concat(Constants, []document.Constant{
+	{Name: "max_small_courses", Value: maxSmallCourses},
 	{Name: "small_row_ratio", Value: smallRowRatio},
 	{Name: "displacement_risk", Value: displacementRisk},
-	{Name: "min_rival_probability", Value: minRivalProbability},
+	{Name: "min_veto_probability", Value: minVetoProbability},
+	{Name: "max_lagging_probability", Value: maxLaggingProbability},
+	{Name: "site_shift_variance", Value: siteShiftVariance},
+	{Name: "small_shift_variance", Value: smallShiftVariance},
+	{Name: "small_shift_weight", Value: smallShiftWeight},
+	{Name: "large_shift_weight", Value: largeShiftWeight},
+	{Name: "shared_shift_variance", Value: sharedShiftVariance},
+	{Name: "own_shift_variance", Value: ownShiftVariance},
+	{Name: "min_compared_share", Value: minComparedShare},
+	{Name: "pattern_count", Value: patternCount},
+	{Name: "min_separate_share", Value: minSeparateShare},
+	{Name: "first_sharpness", Value: firstSharpness},
+	{Name: "surplus_deviation", Value: surplusDeviation},
+	{Name: "max_surplus_share", Value: maxSurplusShare},
+	{Name: "explanation_bonus", Value: explanationBonus},
+	{Name: "pattern_deviation", Value: patternDeviation},
+	{Name: "likelihood_exponent", Value: likelihoodExponent},
+	{Name: "cancelled_error_share", Value: cancelledErrorShare},
 })

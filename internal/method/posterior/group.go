@@ -16,8 +16,9 @@ type cell struct {
 	successPairs, mixedPairs, failurePairs int64
 	// squaredPairs is the square of w²·c·(c−1), which gives the degrees of freedom of those three.
 	squaredPairs int64
-	// score is the information vector of the comparisons within strata.
+	// score is the information vector of the comparisons: within strata in method 4, and within sites in method 5.
 	score         int64
+	strata        strataCell
 	concentration concentration
 }
 
@@ -37,6 +38,7 @@ type groupSums struct {
 	cells                    []cell
 	// comparisons is the strict lower triangle of the information matrix, negated and indexed by getPairIndex.
 	comparisons []int64
+	strata      strataSums
 }
 
 // getPairIndex requires first > second.
@@ -51,6 +53,8 @@ func convertToFloat(value int64) float64 { return float64(float64(value) / fixed
 type armCounts struct {
 	therapy          int
 	courses, overlap float64
+	// weight is that of each course. addBlock sets it.
+	weight float64
 }
 
 // listArms returns the therapies with a course in block, in order. Most rows of a regimen list have none, at unpredictable indexes, so its loop has no branch on that.
@@ -58,23 +62,24 @@ func listArms(block *evidence.Packet, buffer *[document.MaxTherapyCount + 1]armC
 	size := 0
 	for therapy := range block.Responders {
 		courseCount := getCourseCount(block, therapy)
-		buffer[size] = armCounts{therapy, float64(courseCount), float64(float64(evidence.GetCount(block.Overlap, therapy)) / evidence.StratumScale)}
+		buffer[size] = armCounts{therapy, float64(courseCount), float64(float64(evidence.GetCount(block.Overlap, therapy)) / evidence.StratumScale), 0}
 		size += int(min(courseCount, 1))
 	}
 	return buffer[:size]
 }
 
 // addBlock adds block, which is a part of packet or all of it. The weights depend on the courses of the whole packet.
-func (g *groupSums) addBlock(block, packet *evidence.Packet) {
+func (g *groupSums) addBlock(block, packet *evidence.Packet, steps method) {
 	g.patientCount += int64(block.PatientCount)
 	g.blockCount++
 	var buffer [document.MaxTherapyCount + 1]armCounts
 	arms := listArms(block, &buffer)
-	for _, arm := range arms {
+	for index, arm := range arms {
 		successes, courses := float64(block.Responders[arm.therapy]), arm.courses
 		failures, otherCourses := courses-successes, float64(getCourseCount(packet, arm.therapy)-1)
 		c, weight := &g.cells[arm.therapy], 1/(1+float64(WorkingCorrelation*otherCourses))
 		square := weight * weight
+		arms[index].weight = weight
 		c.courses += convertToFixed(weight * courses)
 		c.successes += convertToFixed(weight * successes)
 		c.binomial += convertToFixed(square * courses)
@@ -85,43 +90,8 @@ func (g *groupSums) addBlock(block, packet *evidence.Packet) {
 		pairs := square * courses * (courses - 1)
 		c.squaredPairs += convertToFixed(pairs * pairs)
 	}
-	g.addComparisons(block, arms)
+	steps.addComparisons(g, block, arms)
 	g.addConcentrations(arms)
-}
-
-// addComparisons replaces the strata of block by one virtual stratum with about their overlaps, and adds
-// its generalized least squares information, with the stratum's own level eliminated.
-func (g *groupSums) addComparisons(block *evidence.Packet, arms []armCounts) {
-	var therapies [document.MaxTherapyCount]uint8
-	var counts, overlaps, scores [document.MaxTherapyCount]float64
-	size := 0
-	for _, arm := range arms {
-		if arm.overlap > 0 {
-			therapies[size] = uint8(arm.therapy) //nolint:gosec // therapy is below document.MaxTherapyCount.
-			counts[size], overlaps[size] = arm.courses, arm.overlap
-			size++
-		}
-	}
-	if size < 2 {
-		return
-	}
-	scale := fitVirtualCounts(counts[:size], overlaps[:size])
-	var total, scoreTotal float64
-	for index, therapy := range therapies[:size] {
-		count := scale * counts[index]
-		weight := 1 / (1 + float64(WorkingCorrelation*count))
-		counts[index] = float64(weight * count)
-		scores[index] = float64(weight * float64(evidence.GetCount(block.Excess, int(therapy))) / evidence.StratumScale)
-		total, scoreTotal = total+counts[index], scoreTotal+scores[index]
-	}
-	for index, therapy := range therapies[:size] {
-		share := counts[index] / total
-		g.cells[therapy].score += convertToFixed(scores[index] - float64(share*scoreTotal))
-		row := g.comparisons[getPairIndex(int(therapy), 0):]
-		for otherIndex, other := range therapies[:index] {
-			row[other] += convertToFixed(share * counts[otherIndex])
-		}
-	}
 }
 
 // fitVirtualCounts changes counts so that, multiplied by scale, they are about those of one stratum with the given overlaps.
@@ -137,43 +107,73 @@ func fitVirtualCounts(counts, overlaps []float64) (scale float64) {
 	return computeSum(overlaps) / max(total-computeDot(counts, counts)/total, epsilon)
 }
 
-// addNoisyPacket adds the counts of therapies. It uses one weight for all, because a weight that depends on a noisy count biases the rate.
-func (g *groupSums) addNoisyPacket(packet *evidence.Packet, therapies []int, isSingleStratum bool) {
-	g.patientCount += int64(packet.PatientCount)
-	patients, noise := float64(packet.PatientCount), float64(packet.NoiseVariance)
-	expectedCourses := patients / float64(max(len(therapies), 1))
-	weight := computeNoisyWeight(expectedCourses, noise)
+// stratum holds the weighted courses and successes of therapies that are compared with each other, in ascending order.
+type stratum struct {
+	size           int
+	therapies      [document.MaxTherapyCount]uint8
+	counts, scores [document.MaxTherapyCount]float64
+}
+
+func (s *stratum) addTherapy(therapy int, count, score float64) {
+	s.therapies[s.size], s.counts[s.size], s.scores[s.size] = uint8(therapy), count, score //nolint:gosec // therapy is below document.MaxTherapyCount.
+	s.size++
+}
+
+// setVirtualCounts makes s one stratum with about the overlaps of arms, and the excesses of block as its scores. It returns false if arms hold no comparison.
+func (s *stratum) setVirtualCounts(block *evidence.Packet, arms []armCounts) bool {
+	var overlaps [document.MaxTherapyCount]float64
+	for _, arm := range arms {
+		if arm.overlap > 0 {
+			overlaps[s.size] = arm.overlap
+			s.addTherapy(arm.therapy, arm.courses, float64(evidence.GetCount(block.Excess, arm.therapy))/evidence.StratumScale)
+		}
+	}
+	if s.size < 2 {
+		return false
+	}
+	scale := fitVirtualCounts(s.counts[:s.size], overlaps[:s.size])
+	for index := range s.size {
+		s.counts[index] = float64(scale * s.counts[index])
+	}
+	return true
+}
+
+// addStratum adds the generalized least squares information of s, with the stratum's own level eliminated.
+func (g *groupSums) addStratum(s *stratum) {
+	total, scoreTotal := computeSum(s.counts[:s.size]), computeSum(s.scores[:s.size])
+	for index, therapy := range s.therapies[:s.size] {
+		g.cells[therapy].score += convertToFixed(s.scores[index] - float64(s.counts[index]/total*scoreTotal))
+	}
+	s.addPairs(g.comparisons, total)
+}
+
+// addPairs adds the product of each two counts, divided by divisor, to pairs.
+func (s *stratum) addPairs(pairs []int64, divisor float64) {
+	for index, therapy := range s.therapies[:s.size] {
+		share, row := s.counts[index]/divisor, pairs[getPairIndex(int(therapy), 0):]
+		for otherIndex, other := range s.therapies[:index] {
+			row[other] += convertToFixed(share * s.counts[otherIndex])
+		}
+	}
+}
+
+// addNoisyCounts adds the counts of therapy in a packet with noise.
+func (g *groupSums) addNoisyCounts(packet *evidence.Packet, therapy int, weight float64) {
+	c, courses, noise := &g.cells[therapy], float64(getCourseCount(packet, therapy)), float64(packet.NoiseVariance)
 	square := weight * weight
-	for _, therapy := range therapies {
-		c, courses := &g.cells[therapy], float64(getCourseCount(packet, therapy))
-		c.courses += convertToFixed(weight * courses)
-		c.successes += convertToFixed(weight * float64(packet.Responders[therapy]))
-		c.binomial += convertToFixed(square * courses)
-		c.clustered += convertToFixed(square * (float64(courses*(courses-1)) - float64(2*noise)))
-		c.noise += convertToFixed(square * noise)
-	}
-	if isSingleStratum {
-		// The factor of noise allows for the variance of a product of two noisy counts.
-		g.addNoisyComparisons(packet, therapies, computeNoisyWeight(expectedCourses, noise*(1+workingNoiseRatio*noise/(patients*expectedCourses))))
-	}
+	c.courses += convertToFixed(weight * courses)
+	c.successes += convertToFixed(weight * float64(packet.Responders[therapy]))
+	c.binomial += convertToFixed(square * courses)
+	c.clustered += convertToFixed(square * (float64(courses*(courses-1)) - float64(2*noise)))
+	c.noise += convertToFixed(square * noise)
 }
 
 func computeNoisyWeight(expectedCourses, noise float64) float64 {
 	return 1 / (1 + float64(WorkingCorrelation*expectedCourses) + workingNoiseRatio*noise/expectedCourses)
 }
 
-// addNoisyComparisons takes packet for one stratum.
-func (g *groupSums) addNoisyComparisons(packet *evidence.Packet, therapies []int, weight float64) {
-	var courseTotal, successTotal int64
-	for _, therapy := range therapies {
-		courseTotal, successTotal = courseTotal+getCourseCount(packet, therapy), successTotal+int64(packet.Responders[therapy])
-	}
-	weight /= float64(max(int64(packet.PatientCount), courseTotal))
-	for index, therapy := range therapies {
-		courseCount := getCourseCount(packet, therapy)
-		g.cells[therapy].score += convertToFixed(weight * float64(int64(packet.Responders[therapy])*courseTotal-courseCount*successTotal))
-		for _, other := range therapies[:index] {
-			g.comparisons[getPairIndex(therapy, other)] += convertToFixed(weight * float64(courseCount*getCourseCount(packet, other)))
-		}
-	}
+// computeProductNoise returns the noise of a comparison, which allows for the variance of a product of two noisy counts.
+func computeProductNoise(packet *evidence.Packet, expectedCourses float64) float64 {
+	noise := float64(packet.NoiseVariance)
+	return noise * (1 + workingNoiseRatio*noise/(float64(packet.PatientCount)*expectedCourses))
 }

@@ -12,6 +12,26 @@ func newMatrix(rowCount, columnCount int) matrix {
 	return rows
 }
 
+// addPairWeight adds the Laplacian of one edge.
+func (m matrix) addPairWeight(first, second int, weight float64) {
+	m[first][second] -= weight
+	m[second][first] -= weight
+	m[first][first] += weight
+	m[second][second] += weight
+}
+
+// addProduct adds each of rows, times its element of factors, to sum. It ignores the elements of rows beyond the length of sum.
+func addProduct(sum, factors []float64, rows matrix) {
+	for index, factor := range factors {
+		if factor == 0 {
+			continue
+		}
+		for column, element := range rows[index][:len(sum)] {
+			sum[column] += float64(factor * element)
+		}
+	}
+}
+
 // factorize replaces the lower triangle by its Cholesky factor. minPivot is a floor for each squared diagonal element.
 // Noise or inconsistent counts can leave m indefinite. A row's elements then use no more than its variance, which keeps the factor bounded.
 // It goes by columns, whose elements do not depend on each other. Until its own column, a diagonal element holds the remaining variance.

@@ -1,11 +1,20 @@
 package posterior
 
-import "tolvera.example/oncopool/internal/method/document"
+import (
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
+)
 
 // method holds the steps in which the method versions differ.
 type method interface {
-	// findExcludedRivals returns the rivals that are neither drawn nor suggested.
-	findExcludedRivals(s *selector) document.TherapySet
+	// addComparisons adds the comparisons between arms, which are those of block.
+	addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts)
+	// addNoisyPacket adds the counts and comparisons of therapies to the first group.
+	addNoisyPacket(sums *Sums, packet *evidence.Packet, therapies []int)
+	// fitShifts estimates the shifts from the difference between the comparisons and the pooled rates.
+	fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit
+	// selectTherapies decides which rivals compete, and grows the set.
+	selectTherapies(s *selector) Selection
 	// restrictAdditions returns those of additions that may join members next. It is empty only if additions is.
 	restrictAdditions(s *selector, members, additions document.TherapySet) document.TherapySet
 	// findDisplacedTherapy returns a candidate without which members may not be suggested, or -1.

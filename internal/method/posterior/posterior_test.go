@@ -45,7 +45,7 @@ func TestTherapyOfOneSiteIsARivalWithoutARow(t *testing.T) {
 		return fit.ChooseLeadingSet(unconstrained)
 	}
 	requireSet(t, selectWith(arm{16, 4}))
-	near, far := selectWith(arm{7, 13}), selectWith(arm{2, 18})
+	near, far := selectWith(arm{8, 12}), selectWith(arm{2, 18})
 	requireSet(t, near, 0)
 	requireSet(t, far, 0)
 	if !near.IsTentative || far.IsTentative {

@@ -66,16 +66,20 @@ func requireValidSelection(t *testing.T, fit *posterior.Posterior, constraints p
 
 // Saved answers depend on these bits. tools/check-exactness.sh runs the test on other processors.
 func TestFrozenArithmetic(t *testing.T) {
-	digest := sha256.New()
-	for seed := range uint64(300) {
-		q := drawExtremeQuery(seed)
-		q.scope.MethodVersion = 4
-		fit := posterior.Fit(posterior.Summarize(q.packets, q.scope))
-		fmt.Fprintln(digest, fit.Estimates, fit.Covariance, fit.Observed, fit.Shown, fit.SiteCorrelation, fit.ChooseLeadingSet(q.constraints))
-	}
-	const expected = "a603db43ce5b52bd44fc040e3f6fa94f554ef9987a612549c1262888525e925f"
-	if actual := hex.EncodeToString(digest.Sum(nil)); actual != expected {
-		t.Errorf("digest = %s, expected %s", actual, expected)
+	for methodVersion, expected := range map[int]string{
+		4: "a603db43ce5b52bd44fc040e3f6fa94f554ef9987a612549c1262888525e925f",
+		5: "7ea865e7223a894b98b1185849a4ac8add6fbe0063852b9c6a25ba7fb8d7cbf6",
+	} {
+		digest := sha256.New()
+		for seed := range uint64(300) {
+			q := drawExtremeQuery(seed)
+			q.scope.MethodVersion = methodVersion
+			fit := posterior.Fit(posterior.Summarize(q.packets, q.scope))
+			fmt.Fprintln(digest, fit.Estimates, fit.Covariance, fit.Observed, fit.Shown, fit.SiteCorrelation, fit.ChooseLeadingSet(q.constraints))
+		}
+		if actual := hex.EncodeToString(digest.Sum(nil)); actual != expected {
+			t.Errorf("method %d: digest = %s, expected %s", methodVersion, actual, expected)
+		}
 	}
 }
 
@@ -87,33 +91,42 @@ func TestElementaryFunctionsMatchTheLibrary(t *testing.T) {
 	}
 }
 
-// Each of the 400 packets has every therapy in every block, and the rates are close, so that several therapies are drawn.
+// drawBenchmarkPacket has every therapy in every block, with close rates, so that several therapies are drawn. With several lines, each therapy has a usual one.
+func drawBenchmarkPacket(random *rand.Rand, therapyCount, blockCount, lineCount int) *evidence.Packet {
+	strata := answergen.NewStrata(blockCount*lineCount, therapyCount)
+	for course := range 10 * therapyCount * blockCount {
+		therapy := random.IntN(therapyCount)
+		line := chooseValue(random, therapy, therapy, therapy, random.IntN(lineCount)) % lineCount
+		strata[course%blockCount*lineCount+line].AddCourse(therapy, random.IntN(4*therapyCount) < therapyCount+therapy)
+	}
+	packet := answergen.NewPacket(strata...)
+	for index := 0; index < blockCount && blockCount > 1; index++ {
+		packet.Blocks = append(packet.Blocks, evidence.Block{CancerType: getTypeCode(index), Packet: answergen.NewPacket(strata[index*lineCount:][:lineCount]...)})
+	}
+	return &packet
+}
+
+// BenchmarkDecision has 400 packets.
 func BenchmarkDecision(b *testing.B) {
-	for _, size := range [][2]int{{12, 1}, {12, 3}, {12, evidence.MaxBlockCount}, {47, 1}, {document.MaxTherapyCount, evidence.MaxBlockCount}} {
-		therapyCount, blockCount := size[0], size[1]
+	for _, size := range [][3]int{{12, 1, 1}, {12, 1, 3}, {12, 3, 3}, {12, evidence.MaxBlockCount, 1}, {47, 1, 1}, {47, 1, 3}, {document.MaxTherapyCount, evidence.MaxBlockCount, 1}} {
 		random, packets := rand.New(rand.NewPCG(1, 0)), make([]*evidence.Packet, 400)
 		for index := range packets {
-			strata := answergen.NewStrata(blockCount, therapyCount)
-			for course := range 10 * therapyCount * blockCount {
-				therapy := random.IntN(therapyCount)
-				strata[course%blockCount].AddCourse(therapy, random.IntN(4*therapyCount) < therapyCount+therapy)
-			}
-			if packets[index] = newBlockPacket(0, strata...); blockCount == 1 {
-				packets[index].Blocks = nil
-			}
+			packets[index] = drawBenchmarkPacket(random, size[0], size[1], size[2])
 		}
-		name, scope := fmt.Sprintf("therapies=%d/groups=%d/", therapyCount, blockCount), posterior.Scope{TherapyCount: therapyCount}
-		sums := posterior.Summarize(packets, scope)
-		fit := posterior.Fit(sums)
-		runStep := func(step string, run func()) {
-			b.Run(name+step, func(b *testing.B) {
-				for b.Loop() {
-					run()
-				}
-			})
+		for _, methodVersion := range []int{4, 5} {
+			scope := posterior.Scope{MethodVersion: methodVersion, TherapyCount: size[0]}
+			sums := posterior.Summarize(packets, scope)
+			fit := posterior.Fit(sums)
+			runStep := func(step string, run func()) {
+				b.Run(fmt.Sprintf("therapies=%d/groups=%d/lines=%d/method=%d/%s", size[0], size[1], size[2], methodVersion, step), func(b *testing.B) {
+					for b.Loop() {
+						run()
+					}
+				})
+			}
+			runStep("Summarize", func() { posterior.Summarize(packets, scope) })
+			runStep("Fit", func() { posterior.Fit(sums) })
+			runStep("ChooseLeadingSet", func() { fit.ChooseLeadingSet(unconstrained) })
 		}
-		runStep("Summarize", func() { posterior.Summarize(packets, scope) })
-		runStep("Fit", func() { posterior.Fit(sums) })
-		runStep("ChooseLeadingSet", func() { fit.ChooseLeadingSet(unconstrained) })
 	}
 }

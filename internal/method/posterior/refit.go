@@ -24,7 +24,7 @@ func (p *Posterior) Refit(packets []*evidence.Packet, ownBlockCount int64) *Post
 	}
 	for _, packet := range packets {
 		sums.countPacket(packet)
-		group.addBlock(packet, packet)
+		group.addBlock(packet, packet, sums.scope.getMethod())
 	}
 	return Fit(sums)
 }
@@ -36,6 +36,7 @@ func (s *Sums) cloneSums() *Sums {
 	for index := range clone.groups {
 		group := &clone.groups[index]
 		group.cells, group.comparisons = slices.Clone(group.cells), slices.Clone(group.comparisons)
+		group.strata.pairs, group.strata.distances = slices.Clone(group.strata.pairs), slices.Clone(group.strata.distances)
 	}
 	return &clone
 }

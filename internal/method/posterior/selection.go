@@ -53,40 +53,45 @@ type Selection struct {
 type selector struct {
 	*Posterior
 	constraints *Constraints
+	steps       method
 	// rivals can be the best therapy, and candidates can be suggested. contestants holds the rivals that are drawn.
 	rivals, candidates, contestants document.TherapySet
 	// regimens holds the result of getRegimen for each therapy.
 	regimens [document.MaxTherapyCount]document.TherapySet
 }
 
-// ChooseLeadingSet grows a set, each time by the therapy that most raises its probability, until it has the required probability and benefit.
-func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selection) {
-	s, rules := &selector{Posterior: p, constraints: &constraints}, p.sums.scope.getMethod()
+// ChooseLeadingSet returns a small set of allowed therapies that probably holds the best one.
+func (p *Posterior) ChooseLeadingSet(constraints Constraints) Selection {
+	s := &selector{Posterior: p, constraints: &constraints, steps: p.sums.scope.getMethod()}
 	for therapy := range p.Estimates {
 		s.regimens[therapy] = constraints.getRegimen(therapy)
 		s.rivals.AddIf(therapy, s.regimens[therapy]&^constraints.Allowed == 0 || constraints.Rivals.Contains(therapy))
 		s.candidates.AddIf(therapy, s.regimens[therapy]&^(constraints.Allowed&p.Shown) == 0)
 	}
-	excluded := rules.findExcludedRivals(s)
-	s.contestants, s.candidates = s.rivals&p.Observed&^excluded, s.candidates&^excluded
-	additions := s.candidates &^ constraints.Followers
+	s.contestants = s.rivals & p.Observed
+	return s.steps.selectTherapies(s)
+}
+
+// growSet adds the therapy that most raises the probability of a set, until it has the required probability and benefit.
+func (s *selector) growSet() (selection Selection) {
+	additions := s.candidates &^ s.constraints.Followers
 	if additions == 0 || !s.hasSignificantDifference() {
 		return selection
 	}
-	set := p.newGrowingSet(s.contestants)
+	set := s.newGrowingSet(s.contestants)
 	reducedSet := *set // It lacks the additions for which isMinorRow holds.
 	for set.regimenCount < MaxSetSize && s.candidates&^set.members != 0 {
-		next, addedDraws := set.findBestAddition(rules.restrictAdditions(s, set.members, additions&^set.members))
+		next, addedDraws := set.findBestAddition(s.steps.restrictAdditions(s, set.members, additions&^set.members))
 		additions = s.candidates
 		lacksRunnerUp := set.regimenCount == 1 && float64(addedDraws)/drawCount < minRunnerUpGain
-		if selection.IsTentative && (lacksRunnerUp || p.Estimates[next].CourseCount < minAdditionCourses) {
+		if selection.IsTentative && (lacksRunnerUp || s.Estimates[next].CourseCount < minAdditionCourses) {
 			break
 		}
 		if !s.isMinorRow(next, reducedSet.members) {
 			reducedSet.addRegimen(next, s.regimens[next])
 		}
 		set.addRegimen(next, s.regimens[next])
-		if rules.findDisplacedTherapy(s, set.members) >= 0 {
+		if s.steps.findDisplacedTherapy(s, set.members) >= 0 {
 			continue
 		}
 		probability, requiredProbability := s.computeSetProbability(set), SetProbability
@@ -100,7 +105,7 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 					set, probability = &reducedSet, reducedProbability
 				}
 			}
-			return Selection{Therapies: s.orderMembers(set, constraints.Followers), Probability: probability}
+			return Selection{Therapies: s.orderMembers(set, s.constraints.Followers), Probability: probability}
 		}
 		if probability >= TentativeProbability && len(set.therapies) == 1 && !isOutnumbered {
 			selection = Selection{Therapies: set.therapies, Probability: probability, IsTentative: true}

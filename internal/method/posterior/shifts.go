@@ -10,130 +10,79 @@ type shiftFit struct {
 	residualVariance float64
 }
 
-// computeShiftPrior returns the prior variance of a shift. uncomparedShare is that of the patients in packets without comparisons.
+func newShiftFit(size int) *shiftFit {
+	return &shiftFit{means: make([]float64, size), covariance: newMatrix(size, size)}
+}
+
+// completeVariances adds baseVariance and the allowances that depend on the means.
+func (f *shiftFit) completeVariances(baseVariance float64) {
+	f.residualVariance = residualConfoundingRatio * residualConfoundingRatio * computeDot(f.means, f.means) / float64(len(f.means))
+	for index, row := range f.covariance {
+		extrapolationError := extrapolationRatio * max(math.Abs(f.means[index])-maxOrdinaryShift, 0)
+		row[index] += baseVariance + f.residualVariance + float64(extrapolationError*extrapolationError)
+	}
+}
+
+// limitShiftPrior lowers the prior variance of a shift by the share of the patients in packets without comparisons within strata.
 // Nothing tells their shifts from effects, so the full variance would explain away any difference between therapies.
-func (m *model) computeShiftPrior(siteVariance, uncomparedShare float64) float64 {
+func (m *model) limitShiftPrior(variance float64, sums *Sums) float64 {
 	logOdds, count := m.logOdds[0], float64(len(m.therapies))
-	mean, variance := computeSum(logOdds)/count, caseMixVariance+siteVariance
+	mean, uncomparedShare := computeSum(logOdds)/count, float64(sums.uncomparedPatientCount)/float64(sums.PatientCount)
 	spread := max(computeDot(logOdds, logOdds)/count-float64(mean*mean), 0)
 	return variance - float64(uncomparedShare*max(variance-float64(maxConfoundedShare*spread), 0))
 }
 
-// fitShifts estimates the shifts from the difference between the comparisons within strata and the pooled rates.
-func (m *model) fitShifts(priorVariance float64) *shiftFit {
-	size := len(m.therapies)
-	slope, factor := m.buildComparisonModel()
-	meanSlopes := make([]float64, size)
-	for first := range size {
-		for second := range first + 1 {
-			factor[first][second] += float64(priorVariance * computeDot(slope[first], slope[second]))
-		}
-		factor[first][first] += ridge
-		meanSlopes[first] = computeDot(m.therapyShares, slope[first])
-	}
-	factor.factorize(ridge)
-
-	shifts, gains := &shiftFit{means: make([]float64, size), covariance: newMatrix(size, size)}, newMatrix(size, size)
-	concentration := computeDot(m.therapyShares, m.therapyShares)
-	for first, gain := range gains {
-		for index := range gain {
-			gain[index] = priorVariance * (slope[first][index] - meanSlopes[index])
-		}
-		factor.solveLower(gain)
-		for second := range first + 1 {
-			centering := float64(priorVariance * (concentration - m.therapyShares[first] - m.therapyShares[second]))
-			shifts.covariance[first][second] = centering - computeDot(gain, gains[second])
-		}
-	}
-	for range iterationCount {
-		residuals := m.computeResiduals(shifts.means)
-		for index := range residuals {
-			residuals[index] -= computeDot(slope[index], shifts.means)
-		}
-		factor.solveLower(residuals)
-		for index, gain := range gains {
-			shifts.means[index] = clampLogOdds(-computeDot(gain, residuals))
-		}
-	}
-	shifts.residualVariance = residualConfoundingRatio * residualConfoundingRatio * computeDot(shifts.means, shifts.means) / float64(size)
-	for index, row := range shifts.covariance {
-		extrapolationError := extrapolationRatio * max(math.Abs(shifts.means[index])-maxOrdinaryShift, 0)
-		row[index] += priorVariance + shifts.residualVariance + float64(extrapolationError*extrapolationError)
-	}
-	return shifts
+// comparisonModel describes residuals, which are scores less their expected values at zero shifts. They have the mean −slope·shifts,
+// and are uncorrelated with the pooled rates. noise is the lower triangle of their covariance, until a Cholesky factor replaces it.
+type comparisonModel struct {
+	slope, noise matrix
+	residuals    []float64
+	// laplacian is the information matrix of the group that is being added.
+	laplacian matrix
 }
 
-// computeResiduals returns the scores minus their expected values under shifts.
-func (m *model) computeResiduals(shifts []float64) []float64 {
-	residuals, oddsRatios := make([]float64, len(shifts)), make([]float64, len(shifts))
-	for index, shift := range shifts {
-		oddsRatios[index] = ComputeExp(shift)
-	}
-	for group, sums := range m.groups {
-		rates := m.rates[group]
-		for first, therapy := range m.therapies {
-			residuals[first] += convertToFloat(sums.cells[therapy].score)
-			for second, other := range m.therapies[:first] {
-				weight := convertToFloat(sums.comparisons[getPairIndex(therapy, other)])
-				expected := float64(weight * (scaleOdds(rates[first], oddsRatios[second]) - scaleOdds(rates[second], oddsRatios[first])))
-				residuals[first] -= expected
-				residuals[second] += expected
-			}
-		}
-	}
-	return residuals
+func newComparisonModel(size int) *comparisonModel {
+	return &comparisonModel{slope: newMatrix(size, size), noise: newMatrix(size, size), residuals: make([]float64, size), laplacian: newMatrix(size, size)}
 }
 
-func scaleOdds(rate, oddsRatio float64) float64 {
-	scaled := float64(rate * oddsRatio)
-	return scaled / (1 - rate + scaled)
-}
-
-// buildComparisonModel returns slope and the lower triangle of noise: the residuals at zero shifts have
-// the mean −slope·shifts and the covariance noise. They are uncorrelated with the pooled rates.
-func (m *model) buildComparisonModel() (slope, noise matrix) {
-	size := len(m.therapies)
-	slope, noise = newMatrix(size, size), newMatrix(size, size)
-	laplacian, scaled, inverseCounts := newMatrix(size, size), make([]float64, size), make([]float64, size)
-	for group, counts := range m.counts {
-		m.setLaplacian(laplacian, m.groups[group])
-		var varianceSum, comparedVarianceSum, comparisonCount float64
-		for index, row := range laplacian {
-			variance := computeOutcomeVariance(ComputeRate(m.logOdds[group][index]))
-			varianceSum += float64(counts[index] * variance)
-			comparedVarianceSum, comparisonCount = comparedVarianceSum+float64(row[index]*variance), comparisonCount+row[index]
-			// bound replaces the count where the overlaps imply more comparisons than the count allows.
-			bound := ridge
-			for other, element := range row {
-				bound += element * element / (laplacian[other][other] + ridge)
-			}
-			inverseCounts[index] = sharedErrorShare / max(counts[index], bound)
-		}
-		// The iteration of fitShifts diverges with a slope below half of the true one, which follows the compared therapies.
-		varianceSum = max(varianceSum, comparedVarianceSum/(comparisonCount+ridge)*computeSum(counts))
-		slopeScale, noiseScale := varianceSum/computeSum(counts), varianceSum/computeSum(m.sizes[group])
-		for first, row := range laplacian {
-			for second, element := range row {
-				slope[first][second] += float64(slopeScale * element)
-				scaled[second] = element * inverseCounts[second]
-			}
-			for second := range first + 1 {
-				noise[first][second] += float64(noiseScale * (row[second] - computeDot(scaled, laplacian[second])))
-			}
-		}
-	}
-	return slope, noise
-}
-
-// setLaplacian sets laplacian to the information matrix of the comparisons in group.
-func (m *model) setLaplacian(laplacian matrix, group *groupSums) {
+// setLaplacian sets laplacian to the information matrix of pairs, which is indexed by getPairIndex.
+func (m *model) setLaplacian(laplacian matrix, pairs []int64) {
 	for first, therapy := range m.therapies {
-		laplacian[first][first] = 0
+		clear(laplacian[first])
 		for second, other := range m.therapies[:first] {
-			weight := convertToFloat(max(group.comparisons[getPairIndex(therapy, other)], 0))
-			laplacian[first][second], laplacian[second][first] = -weight, -weight
-			laplacian[first][first] += weight
-			laplacian[second][second] += weight
+			laplacian.addPairWeight(first, second, convertToFloat(max(pairs[getPairIndex(therapy, other)], 0)))
+		}
+	}
+}
+
+// computeVarianceSum returns the sum of the outcome variances of the weighted courses in group, as if all were like the compared ones where that is more.
+func (m *model) computeVarianceSum(group int, laplacian matrix) float64 {
+	var varianceSum, comparedVarianceSum, comparisonCount float64
+	for index, row := range laplacian {
+		variance := computeOutcomeVariance(ComputeRate(m.logOdds[group][index]))
+		varianceSum += float64(m.counts[group][index] * variance)
+		comparedVarianceSum, comparisonCount = comparedVarianceSum+float64(row[index]*variance), comparisonCount+row[index]
+	}
+	return max(varianceSum, comparedVarianceSum/(comparisonCount+ridge)*computeSum(m.counts[group]))
+}
+
+// addNoise adds the sampling error of the scores of c.laplacian, less the part that they share with the rates of counts. scale is the variance of one comparison.
+func (c *comparisonModel) addNoise(counts []float64, scale float64) {
+	scaled, inverseCounts := make([]float64, len(counts)), make([]float64, len(counts))
+	for index, row := range c.laplacian {
+		// bound replaces the count where the overlaps imply more comparisons than the count allows.
+		bound := ridge
+		for other, element := range row {
+			bound += element * element / (c.laplacian[other][other] + ridge)
+		}
+		inverseCounts[index] = sharedErrorShare / max(counts[index], bound)
+	}
+	for first, row := range c.laplacian {
+		for second, element := range row {
+			scaled[second] = element * inverseCounts[second]
+		}
+		for second := range first + 1 {
+			c.noise[first][second] += float64(scale * (row[second] - computeDot(scaled, c.laplacian[second])))
 		}
 	}
 }

@@ -7,7 +7,7 @@ import "tolvera.example/oncopool/internal/method/document"
 
 func (s *selector) isSmallBeside(therapy, other int) bool {
 	count, otherCount := s.Estimates[therapy].CourseCount, s.Estimates[other].CourseCount
-	return otherCount >= minAdditionCourses && (count < minAdditionCourses || smallRowRatio*count < otherCount)
+	return otherCount >= minAdditionCourses && (count < minAdditionCourses || count < maxSmallCourses && smallRowRatio*count < otherCount)
 }
 
 // findBestLargerRow returns the one of others with the highest rate, among those beside which all of therapies are small, or -1.
@@ -28,20 +28,43 @@ func (s *selector) findBestLargerRow(therapies, others document.TherapySet) int 
 	return best
 }
 
-// findExcludedRivals returns the small candidates that the caller would veto, and that are not probably better than a larger one.
-func (version5) findExcludedRivals(s *selector) (excluded document.TherapySet) {
-	var usable document.TherapySet
+// selectTherapies leaves out the small rows that the caller would veto, unless they are probably better than a larger one.
+// If no set then qualifies, it tries without the rare rows that are probably no better than a far larger one, and states the lowest probability.
+// A rival that is no candidate cannot join a set, so it needs to be ahead to prevent one.
+func (version5) selectTherapies(s *selector) Selection {
+	var usable, vetoing, lagging document.TherapySet
 	for therapy := range s.candidates.All() {
 		usable.AddIf(therapy, s.regimens[therapy]&s.constraints.Vetoing == 0)
 	}
-	for therapy := range (s.candidates &^ usable &^ s.constraints.Exempt).All() {
+	for therapy := range (s.contestants &^ s.constraints.Exempt).All() {
 		larger := s.findBestLargerRow(1<<therapy, usable&^s.constraints.Followers)
-		excluded.AddIf(therapy, larger >= 0 && s.ComputeContrast(therapy, larger).ComputeProbabilityAbove(Margin) < minRivalProbability)
+		if larger < 0 {
+			continue
+		}
+		probability := s.ComputeContrast(therapy, larger).ComputeProbabilityAbove(Margin)
+		vetoing.AddIf(therapy, (s.candidates&^usable).Contains(therapy) && probability < minVetoProbability)
+		isLagging := probability < maxLaggingProbability || !s.candidates.Contains(therapy) && probability < 0.5
+		lagging.AddIf(therapy, isLagging && smallRowRatio*s.Estimates[therapy].CourseCount < s.Estimates[larger].CourseCount)
 	}
+	s.excludeTherapies(vetoing)
+	selection := s.growSet()
+	if len(selection.Therapies) > 0 || lagging&s.contestants == 0 {
+		return selection
+	}
+	s.excludeTherapies(lagging)
+	selection = s.growSet()
+	selection.Probability, selection.IsTentative = min(selection.Probability, TentativeProbability), len(selection.Therapies) == 1
+	return selection
+}
+
+// excludeTherapies keeps therapies out of the draws, and every regimen with one of them out of the set.
+func (s *selector) excludeTherapies(therapies document.TherapySet) {
+	s.contestants &^= therapies
 	for therapy := range s.candidates.All() {
-		excluded.AddIf(therapy, s.regimens[therapy]&excluded != 0)
+		if s.regimens[therapy]&therapies != 0 {
+			s.candidates &^= 1 << therapy
+		}
 	}
-	return excluded
 }
 
 // restrictAdditions returns a displaced therapy alone. Otherwise it omits

@@ -2,7 +2,7 @@ package posterior
 
 import "tolvera.example/oncopool/internal/method/document"
 
-func (version4) findExcludedRivals(*selector) document.TherapySet { return 0 }
+func (version4) selectTherapies(s *selector) Selection { return s.growSet() }
 
 func (version4) restrictAdditions(_ *selector, _, additions document.TherapySet) document.TherapySet {
 	return additions

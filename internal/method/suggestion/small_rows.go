@@ -9,7 +9,8 @@ import (
 // chooseLeadingSet tells the selection which therapies would cause a veto, so that a small row of them need not compete.
 func (r *rules) chooseLeadingSet() posterior.Selection {
 	constraints := r.getConstraints()
-	constraints.Exempt = r.targeted
+	// A completion understates the rate of a therapy that only the missing sites gave, so its wide interval must count.
+	constraints.Exempt = r.targeted | r.fit.Observed&^r.heardFit.Observed
 	for therapy := range r.getRanked().All() {
 		constraints.Vetoing.AddIf(therapy, r.Assessments[therapy].Objection != "")
 	}

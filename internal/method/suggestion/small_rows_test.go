@@ -52,6 +52,10 @@ func TestSmallRowsNeitherDisplaceNorVetoALargeOne(t *testing.T) {
 			endpoint: survivalEndpoint, sites: setEarlier(newSitesWithSmallRow(20, largeRows, "c", 7, 11), largeRows+", c 0/1"),
 			expected: "a", fromVersion4: "no_clear_benefit",
 		},
+		"4 of 7 at one site": {
+			sites:    slices.Concat(newIncluded(19, largeRows), newIncluded(1, largeRows+", c 4/7")),
+			expected: "a c:single_site_therapy", fromVersion4: "no_clear_benefit c:single_site_therapy",
+		},
 	} {
 		for methodVersion, expected := range map[int]string{MethodVersion5: test.expected, MethodVersion4: test.fromVersion4} {
 			if actual := summarize(decideByVersion(methodVersion, test.endpoint, test.assessments, test.sites)); actual != expected {

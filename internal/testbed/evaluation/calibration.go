@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
@@ -48,9 +49,9 @@ func (s *baselineScore) addTrial(t *trial) {
 func runCalibration(m *model, options *Options, report *Report) {
 	baselines := make([]baselineScore, len(calibrationRegimes))
 	scores := mapInParallel(len(calibrationRegimes), func(index int) *regimeScore {
-		return scoreRegime(m, &calibrationRegimes[index], options, baselines[index].addTrial)
+		return scoreRegime(m, &calibrationRegimes[index], answer.MethodVersion4, options, baselines[index].addTrial)
 	})
-	reportRankings("Answers without a confounder, method version 3 → 4; 400 sites and 5,000 cases unless stated ("+m.name+" model)", scores, report)
+	reportRankings("Answers without a confounder, method version 4 → 5; 400 sites and 5,000 cases unless stated ("+m.name+" model)", scores, report)
 	table := report.addTable("Other estimators: bias in points / coverage of the 95% interval ("+m.name+" model)",
 		"regime", "this method", "inverse variance", "summed counts", "exact hierarchical")
 	for index, score := range scores {

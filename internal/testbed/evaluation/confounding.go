@@ -10,8 +10,11 @@ import (
 
 // runLeaders scores the answers under each kind of confounding.
 func runLeaders(m *model, options *Options, report *Report) {
-	scores := mapInParallel(len(confoundingRegimes), func(index int) *regimeScore { return scoreRegime(m, &confoundingRegimes[index], options, nil) })
-	reportRankings("Answers by confounder, method version 3 → 4; 400 sites and 20,000 cases unless stated ("+m.name+" model)", scores, report)
+	regimes := slices.Concat(confoundingRegimes, prescribingRegimes)
+	scores := mapInParallel(len(regimes), func(index int) *regimeScore {
+		return scoreRegime(m, &regimes[index], answer.MethodVersion4, options, nil)
+	})
+	reportRankings("Answers by confounder, method version 4 → 5; 400 sites and 20,000 cases unless stated ("+m.name+" model)", scores, report)
 }
 
 // targetingScore describes the leaders of the all-sites answers of a workload.

@@ -13,7 +13,7 @@ const wrongMargin = 0.02
 
 func (t *trial) isRight(name string) bool {
 	therapy := findTherapy(therapies, name)
-	return therapy < len(t.trueRates) && t.trueRates[therapy] >= slices.Max(t.trueRates)-wrongMargin
+	return therapy < len(t.trueRates) && t.trueRates[therapy] >= t.bestRate-wrongMargin
 }
 
 // rankingScore scores the answers of one method version. A leading set is right if any of its therapies is.
@@ -57,14 +57,14 @@ func (s *rankingScore) addDecision(t *trial, decision *answer.Decision) {
 	}
 }
 
-// regimeScore holds the scores of method version 3 and of the newest one, on the same trials.
+// regimeScore holds the scores of an earlier method version and of the newest one, on the same trials.
 type regimeScore struct {
 	*regime
 	previous, current rankingScore
 }
 
 // scoreRegime passes each trial to visit, unless that is nil.
-func scoreRegime(m *model, r *regime, options *Options, visit func(*trial)) *regimeScore {
+func scoreRegime(m *model, r *regime, previousVersion int, options *Options, visit func(*trial)) *regimeScore {
 	// Small regimes are cheap, and their shares are the closest to their targets.
 	const smallCaseCount, smallTrialFactor = 100, 10
 	trialCount := options.TrialCount
@@ -74,7 +74,7 @@ func scoreRegime(m *model, r *regime, options *Options, visit func(*trial)) *reg
 	score, random := &regimeScore{regime: r}, newRandom(options.Seed, m.name, r.name)
 	for range trialCount {
 		t := m.drawTrial(r, random)
-		score.previous.addDecision(t, t.decide(answer.MethodVersion3))
+		score.previous.addDecision(t, t.decide(previousVersion))
 		score.current.addDecision(t, t.decide(answer.MethodVersion))
 		if visit != nil {
 			visit(t)
@@ -116,12 +116,12 @@ var rankingTargets = []rankingTarget{
 		},
 	}, {
 		name: "lowest interval coverage, %", limit: 93, isMinimum: true, measure: getCoverage,
-		appliesTo: func(s *regimeScore) bool { return s.hasAccuracyTargets() && s.confinedShare == 0 },
+		appliesTo: func(s *regimeScore) bool { return s.hasAccuracyTargets() && !s.hasSeparatedTherapies() },
 	}, {
 		// Equal therapies shrink toward their common true rate, so their intervals can cover more.
 		name: "highest interval coverage, %", limit: 98, measure: getCoverage,
 		appliesTo: func(s *regimeScore) bool {
-			return s.hasAccuracyTargets() && s.confinedShare == 0 && !s.hasEqualTherapies()
+			return s.hasAccuracyTargets() && !s.hasSeparatedTherapies() && !s.hasEqualTherapies()
 		},
 	}, {
 		name: "interval coverage of an outstanding therapy, %", limit: 93, isMinimum: true,
@@ -131,15 +131,18 @@ var rankingTargets = []rankingTarget{
 		name: "interval coverage with confined therapies, %", limit: 90, isMinimum: true, measure: getCoverage,
 		appliesTo: func(s *regimeScore) bool { return s.confinedShare > 0 },
 	}, {
+		name: "interval coverage with disjoint lines, %", limit: 88, isMinimum: true, measure: getCoverage,
+		appliesTo: func(s *regimeScore) bool { return s.crossoverRatio > 0 },
+	}, {
 		name: "bias, points", limit: 1, appliesTo: (*regimeScore).hasAccuracyTargets,
 		measure: func(s *regimeScore) float64 { return math.Abs(s.current.figures.bias.computePercent()) },
 	}, {
-		name: "wrong sets beyond method 3's, points", limit: 2, appliesTo: func(*regimeScore) bool { return true },
+		name: "wrong sets beyond the previous method's, points", limit: 2, appliesTo: func(*regimeScore) bool { return true },
 		measure: func(s *regimeScore) float64 {
 			return s.current.wrong.computePercent() - s.previous.wrong.computePercent()
 		},
 	}, {
-		name: "coverage below both 95% and method 3's, points", limit: 3,
+		name: "coverage below both 95% and the previous method's, points", limit: 3,
 		appliesTo: func(s *regimeScore) bool { return s.previous.figures.coverage.count > 0 },
 		measure: func(s *regimeScore) float64 {
 			return min(95, s.previous.figures.coverage.computePercent()) - getCoverage(s)

@@ -4,15 +4,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/method/answer"
 )
 
 func findRegime(name string) *regime {
-	regimes := slices.Concat(calibrationRegimes, confoundingRegimes)
+	regimes := slices.Concat(calibrationRegimes, confoundingRegimes, prescribingRegimes)
 	return &regimes[slices.IndexFunc(regimes, func(r regime) bool { return r.name == name })]
 }
 
 func scoreNamedRegime(name string, trialCount int) *regimeScore {
-	return scoreRegime(newHeldOutModel(), findRegime(name), &Options{Seed: 1, TrialCount: trialCount}, nil)
+	return scoreRegime(newHeldOutModel(), findRegime(name), answer.MethodVersion3, &Options{Seed: 1, TrialCount: trialCount}, nil)
 }
 
 // requireTargets applies the command's targets to the named regimes.
@@ -33,7 +35,7 @@ func TestIntervalsAreCalibrated(t *testing.T) {
 			continue
 		}
 		var baseline baselineScore
-		figures := scoreRegime(m, &r, &Options{Seed: 1, TrialCount: 150}, baseline.addTrial).current.figures
+		figures := scoreRegime(m, &r, answer.MethodVersion3, &Options{Seed: 1, TrialCount: 150}, baseline.addTrial).current.figures
 		requireWithin(t, r.name+": coverage", figures.coverage.computePercent(), 92, 98)
 		requireWithin(t, r.name+": bias", figures.bias.computePercent(), -1, 1)
 		// Inverse-variance pooling is biased toward 50% where a site has few courses of a therapy, so it needs many therapies and low rates to show.
@@ -73,8 +75,8 @@ func TestConfoundingStudyChecksEveryTargetRepeatably(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Checks) != 14 || !report.Checks[11].IsMet {
-		t.Errorf("expected 14 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
+	if len(report.Checks) != 15 || !report.Checks[12].IsMet {
+		t.Errorf("expected 15 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
 	}
 	options.IsTuning = true
 	first, _ := Run(options)

@@ -2,6 +2,7 @@ package evaluation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -23,4 +24,19 @@ func TestRareRowsSeldomLeadOverABetterCommonOne(t *testing.T) {
 		onlyRareRows.addEvent(len(members) > 0 && !slices.ContainsFunc(members, func(row document.Row) bool { return row.PatientCount >= 20 }))
 	}
 	requireWithin(t, "suggestions of only rare rows", onlyRareRows.computePercent(), 0, 0.5)
+}
+
+func TestUnevenPrescribingGivesFewWrongSetsAndHonestProbabilities(t *testing.T) {
+	t.Parallel()
+	for _, r := range prescribingRegimes {
+		score := scoreRegime(newHeldOutModel(), &r, answer.MethodVersion4, &Options{Seed: 1, TrialCount: 150}, nil)
+		requireWithin(t, r.name+": wrong sets", score.current.wrong.computePercent(), 0, 5)
+		if r.equalRate == 0 {
+			requireWithin(t, r.name+": right sets", score.current.right.computePercent(), 35, 100)
+			requireWithin(t, r.name+": stated minus right", score.current.statedProbability.computePercent()-score.current.rightIfSuggested.computePercent(), -100, 3)
+		}
+		if strings.Contains(r.name, "60 and 55%") {
+			requireWithin(t, r.name+": wrong sets of method 4", score.previous.wrong.computePercent(), 15, 100)
+		}
+	}
 }

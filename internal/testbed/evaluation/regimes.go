@@ -89,6 +89,7 @@ var confoundingRegimes = []regime{
 	{name: "confined, own type, all recorded", siteCount: 400, caseCount: 20_000, tau: 0.3, confounders: recordedFactors, confinedShare: 0.5, isOwnTypeKnown: true},
 	{name: "line, 4 regimens of two classes: 30 sites, 500 cases", siteCount: 30, caseCount: 500, tau: 0.3, therapyCount: 4, confounders: []factor{factorLine}, companionShare: 1},
 	{name: "the same, with the second class in 40%", siteCount: 30, caseCount: 500, tau: 0.3, therapyCount: 4, confounders: []factor{factorLine}, companionShare: 0.4},
+	{name: "line, unknown in 40%: 30 sites, 6,000 cases", siteCount: 30, caseCount: 6000, tau: 0.3, therapyCount: 6, confounders: []factor{factorLine}, unknownShare: 0.4},
 	{name: "site, with noise of variance 1", siteCount: 400, caseCount: 20_000, tau: 0.5, channeling: 1, noiseVariance: 1},
 	{name: "site, with noise of variance 4: 30 sites, 500 cases", siteCount: 30, caseCount: 500, tau: 0.5, channeling: 1, noiseVariance: 4},
 	{name: "all recorded, with noise of variance 1", siteCount: 400, caseCount: 20_000, tau: 0.5, channeling: 1, confounders: recordedFactors, noiseVariance: 1},
@@ -114,6 +115,9 @@ func (r *regime) hasHiddenBias() bool {
 func (r *regime) hasAccuracyTargets() bool {
 	return r.siteCount >= 10 && r.countCases() >= 300 && r.noiseVariance <= 1 && !r.hasHiddenBias()
 }
+
+// hasSeparatedTherapies reports whether some rates of r are mostly extrapolated to patients who do not receive the therapy.
+func (r *regime) hasSeparatedTherapies() bool { return r.confinedShare > 0 || r.crossoverRatio > 0 }
 
 func (r *regime) hasEqualTherapies() bool { return r.equalRate > 0 || r.hasOutstandingTherapy }
 

@@ -1,0 +1,106 @@
+package posterior
+
+import (
+	"math"
+	"slices"
+)
+
+// fitShifts adds two independent shifts: that of the sites that gave a therapy, and that of its strata within those sites.
+func (version5) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit {
+	size := len(m.therapies)
+	c, secants := newComparisonModel(size), make([]matrix, len(m.groups))
+	for group, groupSums := range m.groups {
+		secants[group] = m.computeSecants(group)
+		m.setLaplacian(c.laplacian, groupSums.comparisons)
+		c.addNoise(m.counts[group], m.computeVarianceSum(group, c.laplacian)/computeSum(m.sizes[group]))
+		for first, row := range c.laplacian {
+			c.residuals[first] += convertToFloat(groupSums.cells[m.therapies[first]].score) - computeDot(row, m.rates[group])
+			for second, secant := range secants[group][first][:first] {
+				c.slope.addPairWeight(first, second, float64(-row[second]*secant))
+			}
+		}
+	}
+	prior := newMatrix(size, size)
+	for index, row := range prior {
+		row[index] = siteShiftVariance + siteVariance
+	}
+	shifts := c.condition(prior).computeShifts(m.therapyShares)
+	shifts.addWeighted(m.newStrataModel(sums, secants, shifts.means).fitShifts(m.therapyShares), 1)
+	for index, mean := range shifts.means {
+		shifts.means[index] = clampLogOdds(mean)
+	}
+	shifts.completeVariances(0)
+	return shifts
+}
+
+func (f *shiftFit) addWeighted(term *shiftFit, weight float64) {
+	for first, row := range f.covariance {
+		f.means[first] += float64(weight * term.means[first])
+		for second, element := range term.covariance[first][:first+1] {
+			row[second] += float64(weight * element)
+		}
+	}
+}
+
+// computeSecants returns the strict lower triangle of the differences between the rates in group, divided by those between their log odds. With that
+// slope a linear model is exact both without shifts and where they explain a whole difference. So it needs no iteration, which can diverge.
+func (m *model) computeSecants(group int) matrix {
+	logOdds, rates, secants := m.logOdds[group], make([]float64, len(m.therapies)), newMatrix(len(m.therapies), len(m.therapies))
+	for first, row := range secants {
+		rates[first] = ComputeRate(logOdds[first])
+		for second := range first {
+			row[second] = computeOutcomeVariance(rates[first])
+			if difference := logOdds[first] - logOdds[second]; math.Abs(difference) > minLogOddsSecantWidth {
+				row[second] = max((rates[first]-rates[second])/difference, minOutcomeVariance)
+			}
+		}
+	}
+	return secants
+}
+
+// conditionedModel is a comparisonModel under one prior covariance of the shifts.
+type conditionedModel struct {
+	// product is prior times the slope, and factor the Cholesky factor of the covariance of the residuals, which whitens them.
+	prior, product, factor matrix
+	residuals              []float64
+	// logLikelihood is the marginal one, up to a constant.
+	logLikelihood float64
+}
+
+// condition does not modify c.
+func (c *comparisonModel) condition(prior matrix) *conditionedModel {
+	size := len(prior)
+	m := &conditionedModel{prior: prior, product: newMatrix(size, size), factor: newMatrix(size, size), residuals: slices.Clone(c.residuals)}
+	for index, row := range m.product {
+		addProduct(row, prior[index], c.slope)
+	}
+	for index, row := range m.factor {
+		copy(row, c.noise[index][:index+1])
+		addProduct(row[:index+1], c.slope[index], m.product)
+		row[index] += ridge
+	}
+	m.factor.factorize(ridge)
+	m.factor.solveLower(m.residuals)
+	m.logLikelihood = -m.factor.computeLogDeterminant() - float64(computeDot(m.residuals, m.residuals)/2)
+	return m
+}
+
+// computeShifts returns the posterior, centered by shares. It overwrites product.
+func (m *conditionedModel) computeShifts(shares []float64) *shiftFit {
+	shifts, gains := newShiftFit(len(shares)), m.product
+	meanGain, meanPrior := make([]float64, len(shares)), make([]float64, len(shares))
+	addProduct(meanGain, shares, gains)
+	addProduct(meanPrior, shares, m.prior)
+	meanVariance := computeDot(meanPrior, shares)
+	for first, gain := range gains {
+		for index, mean := range meanGain {
+			gain[index] -= mean
+		}
+		m.factor.solveLower(gain)
+		shifts.means[first] = -computeDot(gain, m.residuals)
+		for second := range first + 1 {
+			shifts.covariance[first][second] = m.prior[first][second] - meanPrior[first] - meanPrior[second] + meanVariance - computeDot(gain, gains[second])
+		}
+	}
+	return shifts
+}

@@ -1,0 +1,270 @@
+package posterior
+
+import (
+	"math"
+	"slices"
+)
+
+// A packet gives each therapy's overlap with all others together, and not which therapies share its strata. The virtual stratum, in which
+// each meets every other, is one pattern with those overlaps. Therapies of the same strata also have the same mean stratum rate at every
+// site, so further patterns compare a pair less and less as those rates differ. The shifts are averaged over all that the counts allow.
+
+// strataModel holds the comparisons within strata, summed over the groups. Its matrices are strict lower triangles.
+type strataModel struct {
+	// These hold each pair's weight in the virtual strata, and its mean secant and difference of rates.
+	pairs, secants, differences matrix
+	// affinities holds 1 for two therapies of the same strata, and less the more their strata differ.
+	affinities matrix
+	// These are the sums of strataCell. separateShares holds the share of each therapy's courses that the virtual strata lack.
+	courses, overlaps, ownPairs, residuals, separateShares []float64
+	// uncomparedVariances holds the further prior variance of a therapy with hardly any comparison.
+	uncomparedVariances []float64
+	// priorScale multiplies the other prior variances.
+	priorScale float64
+	// meanWeight is that of the blocks, by their weighted overlaps.
+	meanWeight float64
+}
+
+// newStrataModel takes the result of computeSecants for each group, and the shifts of the sites.
+func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float64) *strataModel {
+	size := len(m.therapies)
+	vectors := newMatrix(6, size)
+	s := &strataModel{
+		pairs: newMatrix(size, size), secants: newMatrix(size, size), differences: newMatrix(size, size), affinities: newMatrix(size, size),
+		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4], uncomparedVariances: vectors[5],
+	}
+	uncomparedVariance := m.limitShiftPrior(caseMixVariance, sums)
+	s.priorScale = uncomparedVariance / caseMixVariance
+	if sums.scope.IsSingleStratum {
+		uncomparedVariance = 0
+	}
+	for index, therapy := range m.therapies {
+		var c strataCell
+		for _, group := range m.groups {
+			c.add(&group.cells[therapy].strata)
+		}
+		s.courses[index], s.overlaps[index] = convertToFloat(c.courses), convertToFloat(c.overlap)
+		s.ownPairs[index], s.residuals[index] = convertToFloat(c.ownPairs), convertToFloat(c.residual)
+		s.separateShares[index] = max(s.courses[index]-s.overlaps[index]-s.ownPairs[index], 0) / (s.courses[index] + epsilon)
+		comparedShare := convertToFloat(c.unweightedOverlap) / (convertToFloat(c.fullOverlap) + epsilon)
+		s.uncomparedVariances[index] = uncomparedVariance * max(1-comparedShare/minComparedShare, 0)
+	}
+	if sums.scope.IsSingleStratum && computeSum(s.courses) == 0 {
+		s.priorScale = 0
+	}
+	var overlap, squaredOverlap int64
+	for group, groupSums := range m.groups {
+		overlap, squaredOverlap = overlap+groupSums.strata.overlap, squaredOverlap+groupSums.strata.squaredOverlap
+		s.addGroup(m, group, secants[group], siteShifts)
+	}
+	s.meanWeight = float64(squaredOverlap) / float64(max(overlap, 1))
+	s.normalizePairs()
+	return s
+}
+
+func (c *strataCell) add(term *strataCell) {
+	c.courses, c.overlap, c.ownPairs, c.residual = c.courses+term.courses, c.overlap+term.overlap, c.ownPairs+term.ownPairs, c.residual+term.residual
+	c.unweightedOverlap, c.fullOverlap = c.unweightedOverlap+term.unweightedOverlap, c.fullOverlap+term.fullOverlap
+}
+
+// addGroup adds the weighted terms of each pair. It leaves the sums of the distances in affinities.
+func (s *strataModel) addGroup(m *model, group int, secants matrix, siteShifts []float64) {
+	sums, rates := &m.groups[group].strata, m.rates[group]
+	for first, therapy := range m.therapies {
+		for second, other := range m.therapies[:first] {
+			index, secant := getPairIndex(therapy, other), secants[first][second]
+			weight := convertToFloat(sums.pairs[index])
+			s.pairs[first][second] += weight
+			s.secants[first][second] += float64(weight * secant)
+			s.differences[first][second] += float64(weight * (rates[first] - rates[second] - float64(secant*(siteShifts[first]-siteShifts[second]))))
+			s.affinities[first][second] += convertToFloat(sums.distances[index])
+		}
+	}
+}
+
+// normalizePairs turns the sums of addGroup into means, and the distances into the affinities of the first pattern.
+func (s *strataModel) normalizePairs() {
+	var weightSum, distanceSum float64
+	for first, row := range s.pairs {
+		weightSum, distanceSum = weightSum+computeSum(row), distanceSum+computeSum(s.affinities[first])
+	}
+	scale := firstSharpness * weightSum / (distanceSum + epsilon)
+	for first, row := range s.pairs {
+		for second, weight := range row[:first] {
+			if weight > 0 {
+				s.secants[first][second] /= weight
+				s.differences[first][second] /= weight
+				s.affinities[first][second] = ComputeExp(-scale * s.affinities[first][second] / weight)
+			}
+		}
+	}
+}
+
+// fitShifts returns the mean and covariance of the mixture of the hypotheses' posteriors.
+func (s *strataModel) fitShifts(shares []float64) *shiftFit {
+	hypotheses := s.listHypotheses()
+	weights := make([]float64, len(hypotheses))
+	for index, h := range hypotheses {
+		weights[index] = float64(likelihoodExponent*h.logLikelihood) + h.logPrior
+	}
+	highest := slices.Max(weights)
+	for index, logWeight := range weights {
+		if weights[index] = ComputeExp(logWeight - highest); weights[index] < minHypothesisWeight {
+			weights[index] = 0
+		}
+	}
+	normalizeShares(weights)
+	mixture, fits := newShiftFit(len(shares)), make([]*shiftFit, len(hypotheses))
+	for index, h := range hypotheses {
+		if weights[index] > 0 {
+			fits[index] = h.computeShifts(shares)
+			mixture.addWeighted(fits[index], weights[index])
+		}
+	}
+	for index, fit := range fits {
+		if fit == nil {
+			continue
+		}
+		for first, row := range mixture.covariance {
+			deviation := weights[index] * (fit.means[first] - mixture.means[first])
+			for second := range first + 1 {
+				row[second] += float64(deviation * (fit.means[second] - mixture.means[second]))
+			}
+		}
+	}
+	return mixture
+}
+
+// hypothesis is a pattern with a prior of the shifts.
+type hypothesis struct {
+	*conditionedModel
+	logPrior float64
+}
+
+// listHypotheses returns the virtual strata with small and with large shifts, and the sharper patterns that the counts allow. It modifies affinities.
+func (s *strataModel) listHypotheses() []hypothesis {
+	size, virtual := len(s.courses), s.buildModel(s.pairs)
+	hypotheses := []hypothesis{
+		{virtual.condition(s.addVariances(newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight)},
+		{virtual.condition(s.addVariances(newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight)},
+	}
+	courseSum := computeSum(s.courses)
+	if computeDot(s.separateShares, s.courses) <= minSeparateShare*courseSum {
+		return hypotheses
+	}
+	factors := slices.Repeat([]float64{1}, size)
+	for range patternCount {
+		pairs := s.fitPattern(factors)
+		explained, surplus := s.compareCourses(factors)
+		z := surplus / courseSum / surplusDeviation
+		if z > maxSurplusZ {
+			break
+		}
+		// Chance keeps courses out of the virtual strata of small blocks, which have weights near 1. In large ones that needs an explanation.
+		logPrior := explanationBonus*(1-s.meanWeight)*explained/courseSum - float64(z*z/2)
+		hypotheses = append(hypotheses, hypothesis{s.buildModel(pairs).condition(s.addVariances(s.buildSharedPrior(), ownShiftVariance)), logPrior})
+		for first, row := range s.affinities {
+			for second, affinity := range row[:first] {
+				row[second] = affinity * affinity * affinity
+			}
+		}
+	}
+	return hypotheses
+}
+
+// fitPattern multiplies the pair weights by the affinities, and by a factor for each therapy that restores its overlap. It starts from factors, and updates them.
+func (s *strataModel) fitPattern(factors []float64) matrix {
+	pairs := newMatrix(len(factors), len(factors))
+	for first, row := range pairs {
+		for second := range first {
+			row[second] = s.pairs[first][second] * max(s.affinities[first][second], minAffinity)
+			pairs[second][first] = row[second]
+		}
+	}
+	sums := make([]float64, len(factors))
+	for range scalingStepCount {
+		for index, row := range pairs {
+			sums[index] = computeDot(row, factors)
+		}
+		for index, sum := range sums {
+			factors[index] = math.Sqrt(factors[index] * s.overlaps[index] / (sum + epsilon))
+		}
+	}
+	for first, factor := range factors {
+		for second := range first {
+			pairs[first][second] = pairs[first][second] * factor * factors[second]
+		}
+	}
+	return pairs
+}
+
+// compareCourses follows fitPattern, in which a therapy also meets itself more often and so needs more courses than in the virtual strata.
+// explained counts those of them that exist, and surplus those that do not.
+func (s *strataModel) compareCourses(factors []float64) (explained, surplus float64) {
+	for index, courses := range s.courses {
+		neededCourses := float64(factors[index]*factors[index]*s.ownPairs[index]) + s.overlaps[index]
+		explained += min(neededCourses, courses) - min(s.ownPairs[index]+s.overlaps[index], courses)
+		surplus += min(max(neededCourses-courses, 0), float64(maxSurplusShare*courses))
+	}
+	return explained, surplus
+}
+
+// buildModel returns the model in which the strict lower triangle of pairs holds the true pair weights.
+func (s *strataModel) buildModel(pairs matrix) *comparisonModel {
+	c := newComparisonModel(len(pairs))
+	copy(c.residuals, s.residuals)
+	for first, row := range pairs {
+		for second, weight := range row[:first] {
+			virtualWeight := s.pairs[first][second]
+			if virtualWeight == 0 {
+				continue
+			}
+			change := float64((virtualWeight - weight) * s.differences[first][second])
+			c.residuals[first] += change
+			c.residuals[second] -= change
+			c.slope.addPairWeight(first, second, float64(weight*s.secants[first][second]))
+			// The sampling error cancels as far as the two therapies have the same strata.
+			commonShare := (1 - max(s.separateShares[first], s.separateShares[second])) * min(weight/virtualWeight, 1)
+			c.noise.addPairWeight(first, second, float64(weight*s.secants[first][second]*s.meanWeight*(1-float64(cancelledErrorShare*commonShare))))
+		}
+	}
+	// The overlaps of two therapies determine their pair weight.
+	overlapSum := computeSum(s.overlaps) + epsilon
+	freeShare := max(1-2*computeDot(s.overlaps, s.overlaps)/(overlapSum*overlapSum), 0)
+	for index, row := range c.noise {
+		deviation := patternDeviation * freeShare * s.separateShares[index] * s.overlaps[index]
+		row[index] += float64(deviation * deviation)
+	}
+	return c
+}
+
+// buildSharedPrior returns the covariance of the shifts that therapies share through their strata. A product of rows of unit length is positive semidefinite.
+func (s *strataModel) buildSharedPrior() matrix {
+	size := len(s.affinities)
+	rows, prior := newMatrix(size, size), newMatrix(size, size)
+	for first, row := range rows {
+		row[first] = 1
+		for second, affinity := range s.affinities[first][:first] {
+			row[second], rows[second][first] = affinity, affinity
+		}
+	}
+	for first, row := range rows {
+		scale := math.Sqrt(s.priorScale * sharedShiftVariance / computeDot(row, row))
+		for index := range row {
+			row[index] *= scale
+		}
+		for second := range first + 1 {
+			prior[first][second] = computeDot(row, rows[second])
+			prior[second][first] = prior[first][second]
+		}
+	}
+	return prior
+}
+
+// addVariances adds the independent part of each shift to prior, and returns it.
+func (s *strataModel) addVariances(prior matrix, variance float64) matrix {
+	for index, row := range prior {
+		row[index] += max(float64(s.priorScale*variance), s.uncomparedVariances[index])
+	}
+	return prior
+}
