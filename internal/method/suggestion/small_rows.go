@@ -14,6 +14,9 @@ func (r *rules) chooseLeadingSet() posterior.Selection {
 	for therapy := range r.getRanked().All() {
 		constraints.Vetoing.AddIf(therapy, r.Assessments[therapy].Objection != "")
 	}
+	for therapy := range r.Assessments {
+		constraints.Exempt.AddIf(therapy, r.Assessments[therapy].RequiredFor != "")
+	}
 	selection := r.fit.ChooseLeadingSet(constraints)
 	// The fit of the earlier endpoint costs as much as this one, so an escalation does without it.
 	isContradicted := func(therapy int) bool { return r.findEarlierWinner(therapy) >= 0 }

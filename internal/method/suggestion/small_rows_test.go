@@ -40,6 +40,11 @@ func TestSmallRowsNeitherDisplaceNorVetoALargeOne(t *testing.T) {
 				newIncluded(2, largeRows+", c 0/1, d 0/1"), newIncluded(4, largeRows+", d 0/1")),
 			expected: "c a", fromVersion4: "c",
 		},
+		"12 of 15": {sites: newSitesWithSmallRow(20, largeRows, "c", 12, 15), expected: "c a", fromVersion4: "c"},
+		"12 of 15 with a required therapy": {
+			assessments: assessmentsByName{"c": {Standing: standingEligible, RequiredFor: "GENE"}},
+			sites:       newSitesWithSmallRow(20, largeRows, "c", 12, 15), expected: "c", fromVersion4: "c",
+		},
 		"18 of 19 leads alone":      {sites: newSitesWithSmallRow(20, largeRows, "c", 18, 19), expected: "c", fromVersion4: "c"},
 		"7 of 11 with an objection": {assessments: objection, sites: newSitesWithSmallRow(20, largeRows, "c", 7, 11), expected: "a", fromVersion4: "no_clear_benefit"},
 		"16 of 30 with an objection": {

@@ -22,7 +22,10 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		sparse := DrawInputs(random, Shape{SiteCount: 8, TherapyCount: 12, MaxPatientCount: 6, FilterFactor: 1})
 		inputs.Therapies, inputs.Sites = sparse.Therapies, sparse.Sites
 	}
+	objectedTherapy := -1
 	switch isOfRegimens := random.IntN(5) < 2; {
+	case inputs.MethodVersion >= answer.MethodVersion5 && inputs.CreatedAt.Unix()%5 == 1:
+		objectedTherapy = drawUnevenNetwork(random, inputs)
 	case inputs.CreatedAt.Unix()%20 == 0:
 		drawMinorRowNetwork(random, inputs)
 	case isOfRegimens:
@@ -52,7 +55,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	query := answer.NewQuery(inputs, nil, "")
 	// About one therapy in four queries has each of the rare properties.
 	isRare := func() bool { return random.IntN(4*len(query.Therapies)) == 0 }
-	for range query.Therapies {
+	for therapy := range query.Therapies {
 		assessment := suggestion.Assessment{
 			Standing: choose(random, "eligible", "eligible", "eligible", "eligible", choose(random, "targeted", "off_target", "failed", "negative_predictor")),
 			Note:     choose(random, "", "", `A note on "R213*".`), UnstatedFinding: choose(random, "", "IDH1 or IDH2"),
@@ -65,7 +68,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		if isRare() {
 			assessment.RequiredFor = choose(random, "EGFR:T790M", "EGFR:T790M", "ERBB2:positive")
 		}
-		if isRare() {
+		if isRare() || therapy == objectedTherapy {
 			assessment.Objection = "needs ER:positive, and the profile does not state that result"
 		}
 		if random.IntN(4) == 0 {
