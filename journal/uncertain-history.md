@@ -19,12 +19,12 @@ Wrong guesses:
 - "A subclass can follow an order only if one rule names all of its drugs." The HER2 kinase inhibitors are spread over two rules, which gave trastuzumab deruxtecan an objection. Each drug is now looked up by itself.
 - "An adjuvant class is any of its drugs." That cast doubt on fulvestrant for most patients with breast cancer.
 
-Costs, from `go test ./internal/method/eligibility -run NONE -bench .`, two alternating runs on one core of a loaded machine:
+Costs, from `go test ./internal/method/eligibility -run NONE -bench .`, three alternating runs on one core of a loaded machine:
 
 | assessment | before, ms | after, ms |
 |---|---|---|
-| 12 classes, no history | 0.16, 0.20 | 0.17, 0.23 |
-| 12 classes, two prior therapies | 0.15, 0.16 | 1.5, 1.7 |
-| the lung regimens with their warnings | 1.3, 1.3 | 1.7, 1.7 |
+| 12 classes, no history | 0.12 to 0.14 | 0.12 to 0.13 |
+| 12 classes, two prior therapies | 0.12 to 0.13 | 0.36 to 0.37 |
+| the lung regimens with their warnings | 1.1 | 1.2 to 1.4 |
 
-The second row assesses the listed regimens too. It runs once for each query, and reads no packet.
+The second row assesses the listed regimens too. It runs once for each query, and reads no packet. It took 1.5 ms while it assessed every row, and not only those with a rankable class.

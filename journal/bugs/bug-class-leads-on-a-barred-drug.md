@@ -9,4 +9,4 @@ A consultation keeps the regimens if a suggested class rests on barred ones. [Th
 
 **Test.** `TestClassIsNotSuggestedOnTheCoursesOfABarredDrug`, `TestClassesDoNotReplaceTheBarredRegimensThatTheyRestOn`, `TestStatementsReachTheRules`.
 
-**Cost.** More queries by class escalate after a drug of the leading class. `BenchmarkAssessClassesWithRegimenLists/pretreated` rose from 0.16 to 1.5 ms on a loaded machine; the untreated case stayed at 0.2 ms.
+**Cost.** More queries by class escalate after a drug of the leading class. `BenchmarkAssessClassesWithRegimenLists/pretreated` rose from 0.13 to 0.37 ms on a loaded machine; the untreated case stayed at 0.13 ms.

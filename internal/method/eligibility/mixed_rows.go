@@ -1,6 +1,7 @@
 package eligibility
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -88,15 +89,30 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 			barredDrugs = append(barredDrugs, drugs[0])
 		}
 	}
-	notes := make([]string, len(rows))
-	for index := range rows {
-		notes[index] = rows[index].describeHiddenBar(p, barredDrugs)
+	// A regimen has several classes, and its assessment is the costly part.
+	noteByName := map[string]string{}
+	describeBar := func(row *Therapy) string {
+		note, isKnown := noteByName[row.Name]
+		if !isKnown {
+			note = row.describeHiddenBar(p, barredDrugs)
+			noteByName[row.Name] = note
+		}
+		return note
 	}
 	for index := range therapies {
-		if assessment := &assessments[index]; assessment.canRank() && assessment.Objection == "" {
-			therapies[index].restrictByRegimens(assessment, p, rows, notes)
+		if assessment, drugs := &assessments[index], therapies[index].listDrugs(); assessment.canRank() && assessment.Objection == "" && len(drugs) == 1 {
+			restrictByRegimens(assessment, p, listRegimensWith(drugs[0], rows), describeBar)
 		}
 	}
+}
+
+func listRegimensWith(drugOrClass drug.Drug, rows []Therapy) (regimens []*Therapy) {
+	for index := range rows {
+		if slices.ContainsFunc(rows[index].loadRegimenRules().drugs, func(d drug.Drug) bool { return d == drugOrClass || d.Class == drugOrClass.Name }) {
+			regimens = append(regimens, &rows[index])
+		}
+	}
+	return regimens
 }
 
 // describeHiddenBar returns the note of the regimen t if it is barred for p alone, and by none of reportedDrugs. Otherwise it returns "".
@@ -124,30 +140,21 @@ func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []drug.Drug) strin
 func (p *patient) canBar(c component) bool {
 	hasFailedClass := slices.ContainsFunc(p.failedDrugs, func(prior drug.Drug) bool { return prior.Class == c.members[0].Class })
 	return hasFailedClass || slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool {
-		return slices.ContainsFunc(r.Qualifiers, p.hasQualifier) || len(r.Findings) > 0 && slices.ContainsFunc(p.Context, r.namesFinding)
+		return (len(r.Qualifiers) > 0 || slices.ContainsFunc(p.Context, r.namesFinding)) && r.appliesTo(p)
 	})
 }
 
-// restrictByRegimens applies notes, the result of describeHiddenBar for each of rows, to the therapy t.
-func (t *Therapy) restrictByRegimens(assessment *Assessment, p *patient, rows []Therapy, notes []string) {
+// restrictByRegimens restricts the therapy whose listed regimens are rows. describeBar is describeHiddenBar for p.
+func restrictByRegimens(assessment *Assessment, p *patient, rows []*Therapy, describeBar func(*Therapy) string) {
 	const maxNameCount = 3
-	drugs := t.listDrugs()
-	hasTherapy := func(row Therapy) bool {
-		return len(drugs) == 1 && slices.ContainsFunc(row.listDrugs(), func(d drug.Drug) bool { return canBe(drugs[0], d) })
-	}
 	var names []string
 	var firstNote string
-	for index, row := range rows {
-		if notes[index] != "" && len(names) < maxNameCount && hasTherapy(row) {
-			if names = append(names, row.Name); firstNote == "" {
-				firstNote = notes[index]
-			}
+	for _, row := range rows {
+		if len(names) < maxNameCount && describeBar(row) != "" {
+			names, firstNote = append(names, row.Name), cmp.Or(firstNote, describeBar(row))
 		}
 	}
-	isSuitable := func(row Therapy) bool {
-		if !hasTherapy(row) {
-			return false
-		}
+	isSuitable := func(row *Therapy) bool {
 		regimen := assessRegimen(row.evaluateComponents(p))
 		return regimen.canRank()
 	}

@@ -50,12 +50,16 @@ func RateFindings(cancerType string, findings []profile.Biomarker, therapies []T
 	return relevances
 }
 
-// IsNamedInCancerType reports whether a use, a negative predictor, a required result or an implied finding that lists cancerType names the canonical finding b.
+// IsNamedInCancerType reports whether a rule that lists cancerType names the canonical finding b:
+// a negative predictor, a required result, an implied finding, or a use of one of therapies.
 func IsNamedInCancerType(cancerType string, b profile.Biomarker, therapies []Therapy) bool {
 	file, subject := loadRules(), &patient{lineage: findBuiltinLineage(cancerType, therapies)}
-	return slices.ContainsFunc(slices.Concat(file.Uses, file.NegativePredictors, file.RequiredResults, file.ImpliedFindings), func(r *rule) bool {
-		return len(r.CancerTypes) > 0 && r.containsType(subject) && r.namesFinding(b)
-	})
+	namesFinding := func(r *rule) bool { return len(r.CancerTypes) > 0 && r.containsType(subject) && r.namesFinding(b) }
+	hasUse := func(c component) bool {
+		return slices.ContainsFunc(c.uses, func(use boundRule) bool { return namesFinding(use.rule) })
+	}
+	return slices.ContainsFunc(slices.Concat(file.NegativePredictors, file.RequiredResults, file.ImpliedFindings), namesFinding) ||
+		slices.ContainsFunc(therapies, func(t Therapy) bool { return slices.ContainsFunc(t.listComponents(), hasUse) })
 }
 
 // IsUnnamedChange reports whether the canonical finding b is a substitution that is no hotspot, and that the rules know only by its gene.
