@@ -105,7 +105,9 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
 		// A site attaches only while the store is up. One that returns during q is asked, but q neither awaits nor sheds it.
-		if wasOffline := q.startedAt < site.offlineUntil && received.firstRequestIndex == 0; wasOffline && now >= storeReturnedAt+offlineDelay {
+		if wasOffline := q.startedAt < site.offlineUntil && received.firstRequestIndex == 0; wasOffline && m.mayHideReturn(site, q.startedAt, now) {
+			state = siteUnknown
+		} else if wasOffline && now >= storeReturnedAt+offlineDelay {
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}

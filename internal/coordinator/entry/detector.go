@@ -64,6 +64,18 @@ type peerTracker struct {
 	watchedUntil time.Duration
 	// aliveAt is the latest time at which it was alive for the witnesses although it did not respond to the entry.
 	aliveAt time.Duration
+	// respondedAt is the time of the last response on an earlier connection.
+	respondedAt time.Duration
+	// wasDown is set from a poll in the state peerDown until one in the state peerResponding.
+	wasDown bool
+}
+
+// getResponseTime returns the time of the last response or presence, or 0.
+func (p *peerTracker) getResponseTime() time.Duration {
+	if p.conn == nil {
+		return p.respondedAt
+	}
+	return max(p.respondedAt, p.conn.respondedAt, p.conn.presenceAt)
 }
 
 // regionTracker lists the coordinators to which the sites of a region attach.
@@ -167,7 +179,7 @@ func (m *Machine) SetPeers(peers []Peer) {
 func (m *Machine) updatePeerConn(name string) {
 	for _, peer := range m.peers {
 		if peer.name == name {
-			peer.conn = m.findRelay(name)
+			peer.respondedAt, peer.conn = peer.getResponseTime(), m.findRelay(name)
 		}
 	}
 }
@@ -179,6 +191,7 @@ func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string,
 	respondingCount := 0
 	for _, peer := range m.peers {
 		state := m.getPeerState(peer, now)
+		peer.wasDown = state == peerDown || peer.wasDown && state == peerUnreachable
 		if state == peerResponding {
 			respondingCount++
 		} else if state == peerUnreachable && m.witnesses.HasQuorum(now) {

@@ -55,6 +55,8 @@ func (d *detector) getObservationTime(site *siteTracker, now time.Duration) time
 func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	switch {
+	case now >= q.getDeadline() && (site.hasBacklog(now) || len(q.listUnaskedStreams(siteIndex, now)) > 0):
+		return false
 	case (q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex)) && !paths.isShed:
 		return true
 	case state >= siteFailed && len(site.relays) == 0:

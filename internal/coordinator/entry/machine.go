@@ -74,8 +74,8 @@ type RelayConn struct {
 	latency flow.LatencyEstimate
 	// unansweredSince is since when a request has been outstanding without any response, or 0.
 	unansweredSince time.Duration
-	// respondedAt is the time of the last response.
-	respondedAt time.Duration
+	// respondedAt is the time of the last response, and presenceAt that of the last presence.
+	respondedAt, presenceAt time.Duration
 	// lastScatterID is that of the last planned request. The relay numbers the gathers of all entries.
 	lastScatterID uint64
 	// wasResponsive is isResponsive when the routes were built.
@@ -181,6 +181,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		if !presence.Definition.IsZero() && presence.Definition != m.Definition {
 			return fmt.Errorf("%s has other therapies or another vocabulary (digest %x) than this coordinator (%x)", source.Name, presence.Definition, m.Definition)
 		}
+		source.presenceAt = now
 		// Late sites change several times a second, and do not affect the routes.
 		if source.presence != nil && source.presence.HasSameStreams(&presence) {
 			source.presence = &presence

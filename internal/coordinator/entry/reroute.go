@@ -97,28 +97,33 @@ func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSu
 	return summary
 }
 
-// needsSecondPath reports whether only one relay was asked for a site, and its stream is silent. The fault may be in that link.
-func (q *Query) needsSecondPath(siteIndex int) bool {
-	var asked *RelayConn
-	for sent := range q.listRequests(siteIndex) {
-		if asked != nil && asked != sent.relay {
-			return false
-		}
-		asked = sent.relay
+// listUnaskedStreams returns the relays with a working stream that q has not asked, if q waits and a stream that it has asked is silent.
+// The fault may be in that link, so the site is not late while there are any.
+func (q *Query) listUnaskedStreams(siteIndex int, now time.Duration) (relays []*RelayConn) {
+	site, hasSilentStream := q.routes.streams[siteIndex], false
+	if !q.isWaiting || site.hasBacklog(now) {
+		return nil
 	}
-	return asked != nil && slices.Contains(asked.presence.SilentSites, q.routes.roster.Sites[siteIndex].Name)
+	for sent := range q.listRequests(siteIndex) {
+		hasSilentStream = hasSilentStream || slices.Contains(sent.relay.presence.SilentSites, site.name)
+	}
+	for _, relay := range site.workingRelays {
+		if hasSilentStream && relay.isResponding(now) && !q.hasRequested(siteIndex, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // rerouteSites asks a site through its other relays if none that was asked is responsive. A waiting
-// query also has its relays retransmit, and uses all other relays while there is spare credit, or one if it needsSecondPath.
+// query also has its relays retransmit, and uses all other relays while there is spare credit, and always those of listUnaskedStreams.
 func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 	// If most sites are late, they are slow or overloaded, and further requests would not help.
-	awaitsFewSites := q.isWaiting && 2*q.repliedCount >= len(q.sites)
-	canHedge := awaitsFewSites && m.hasSpareCredit(now)
+	canHedge := q.isWaiting && 2*q.repliedCount >= len(q.sites) && m.hasSpareCredit(now)
 	canSend := m.hasSpareCredit(now) || m.rerouteBudget.CanSpend()
 	// A request in place of one on a silent stream adds no load to the site, so replacements need no budget.
 	var plans, replacements []*plan
-	var needsRelay bool
+	var needsRelay, isResponsive bool
 	for index, site := range q.routes.roster.Sites {
 		if q.sites[index].replyNumber != 0 {
 			continue
@@ -132,19 +137,20 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 			}
 			// Only the report of the second path shows a backlog.
 			paths := q.summarizePaths(index, now)
+			isResponsive = paths.isResponsive
 			needsRelay = canSend && (canHedge && now >= paths.overdueAt && !q.hasBacklog(index) || !paths.isResponsive)
 		}
-		isReplacement := !needsRelay && awaitsFewSites && q.needsSecondPath(index)
-		if !needsRelay && !isReplacement {
+		isTooFar := func(relay *RelayConn) bool { return now+relay.getTimeout() > q.getDeadline() }
+		unasked := slices.DeleteFunc(q.listUnaskedStreams(index, now), isTooFar)
+		for _, relay := range unasked {
+			replacements, _ = addToPlans(replacements, relay, wire.SlotSingleUse, index, site)
+		}
+		if !needsRelay || len(unasked) > 0 || isResponsive && q.routes.streams[index].hasBacklog(now) {
 			continue
 		}
 		relays := slices.DeleteFunc(slices.Clone(q.routes.streams[index].relays), func(relay *RelayConn) bool {
-			return now+relay.getTimeout() > q.getDeadline() || q.hasRequested(index, relay)
+			return isTooFar(relay) || q.hasRequested(index, relay)
 		})
-		if isReplacement && len(relays) > 0 {
-			replacements, _ = addToPlans(replacements, sortRelays(relays, site, now)[0], wire.SlotSingleUse, index, site)
-			continue
-		}
 		// The budget must give each site one further relay before it gives any a second.
 		if len(relays) > 1 && !m.hasSpareCredit(now) && (m.rerouteBudget.IsHalfSpent() || len(plans) >= maxRedundantPlanCount) {
 			relays = sortRelays(relays, site, now)[:1]

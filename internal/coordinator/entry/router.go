@@ -95,7 +95,7 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 		r.reachableCount++
 		r.addStreams(relay, previous, !wasReachable, now)
 	}
-	hasSameStreams := wasReachable && relay.isReachable() && slices.Equal(previous.Sites, relay.presence.Sites)
+	hasSameStreams := wasReachable && relay.isReachable() && previous.HasSameStreams(relay.presence)
 	r.isStale = r.isStale || !hasSameStreams || r.routes != nil && r.routes.hasOutdatedTokens(relay, now)
 }
 
@@ -135,11 +135,14 @@ func (r *router) listHolders(site *roster.Site, now time.Duration) []*RelayConn 
 	return sortRelays(holders, site, now)
 }
 
-// sortRelays puts responsive relays first, then those of the site's region, and then sorts by name. Without
+// sortRelays puts responsive relays first, then those whose stream works, then those of the site's region, and then sorts by name. Without
 // a second path every entry thus uses the same relay, and a site gets one series of batches instead of two.
 func sortRelays(relays []*RelayConn, site *roster.Site, now time.Duration) []*RelayConn {
 	rank := func(relay *RelayConn) (rank int) {
 		if !relay.isResponsive(now) {
+			rank += 4
+		}
+		if slices.Contains(relay.presence.UnresponsiveSites, site.Name) {
 			rank += 2
 		}
 		if relay.Region != site.Region {
@@ -171,11 +174,7 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	var relays []*RelayConn
 	for index, site := range sites.Sites {
 		built.minIncarnations[index] = built.streams[index].getMinIncarnation()
-		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
-		relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now)
-		if len(relays) == 0 {
-			relays = r.listHolders(site, now)
-		}
+		relays = r.listPlannedRelays(relays[:0], site, built.streams[index], now)
 		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]
 		for slot := range built.paths[index] {
 			built.plans, built.paths[index][slot] = addToPlans(built.plans, relays[slot], wire.PlanSlot(slot), index, site)
@@ -187,6 +186,22 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	}
 	built.planBounds(now)
 	return built
+}
+
+// listPlannedRelays appends the relays to ask for site, best first. One without a working stream is planned at its region too:
+// the response has its bound and shows that it is not back, and the relay asks it if it attaches.
+func (r *router) listPlannedRelays(relays []*RelayConn, site *roster.Site, streams *siteTracker, now time.Duration) []*RelayConn {
+	relays = append(relays, streams.relays...)
+	if len(relays) == 0 {
+		return r.listHolders(site, now)
+	}
+	isHome := func(relay *RelayConn) bool { return relay.Region == site.Region }
+	if len(streams.workingRelays) == 0 && !slices.ContainsFunc(relays, isHome) {
+		if holders := r.listHolders(site, now); len(holders) > 0 && isHome(holders[0]) {
+			relays = append(relays, holders[0])
+		}
+	}
+	return sortRelays(relays, site, now)
 }
 
 // addToPlans adds a site to the plan of relay and slot, which it appends if there is none.

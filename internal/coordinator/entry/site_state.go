@@ -138,6 +138,13 @@ func (s *siteTracker) hasWorkingStream(now time.Duration) bool {
 	return slices.ContainsFunc(s.workingRelays, func(relay *RelayConn) bool { return relay.isResponding(now) })
 }
 
+// hasBacklog reports whether a relay hears the site work through a queue. All its streams share that queue.
+func (s *siteTracker) hasBacklog(now time.Duration) bool {
+	return slices.ContainsFunc(s.relays, func(relay *RelayConn) bool {
+		return slices.Contains(relay.presence.BackloggedSites, s.name) && relay.isResponsive(now)
+	})
+}
+
 // observeSite returns the state that the current reports show, which is never siteOffline.
 func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 	if site.hasWorkingStream(now) {
@@ -234,6 +241,15 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 		return siteOffline
 	}
 	return state
+}
+
+// mayHideReturn reports whether an offline site may have attached to its region unnoticed: no relay there has responded
+// after since, and one of them has not been down since its last response.
+func (d *detector) mayHideReturn(site *siteTracker, since, now time.Duration) bool {
+	home := d.regions[site.region].home
+	hasResponded := func(peer *peerTracker) bool { return peer.getResponseTime() >= since }
+	mayBeUp := func(peer *peerTracker) bool { return !peer.wasDown && d.getPeerState(peer, now) != peerDown }
+	return !slices.ContainsFunc(home, hasResponded) && slices.ContainsFunc(home, mayBeUp)
 }
 
 // isFailureConfirmed reports whether a failed site has been so for offlineDelay, in the view of a connected entry.

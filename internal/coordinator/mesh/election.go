@@ -10,7 +10,7 @@ import (
 // Each coordinator decides alone whether it is an entry. Any number of entries is safe, so they need no agreement:
 // too many cost only connections, and too few only capacity.
 //
-// A coordinator becomes one only if the witnesses report better ones as down. A slow entry must not be
+// A coordinator becomes one only if the witnesses report better ones as down, which includes those that have lost only the store. A slow entry must not be
 // replaced, because the handshakes of its successors would add to the load that has made it slow.
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // election is the state of one coordinator's decision.
 type election struct {
-	// shortageSince is 0 while enough entries of lower rank respond.
+	// shortageSince is 0 while enough entries of lower rank are ready.
 	shortageSince time.Duration
 	witnesses     liveness.Tally
 }
@@ -38,12 +38,12 @@ func (n *Node) decideIsEntry(topology *Topology, now time.Duration) bool {
 	if !topology.hasTier() || rank < topology.entryCount {
 		return true
 	}
-	respondingNames, readyCount := n.entries.listBelowRank(topology, rank, now)
+	readyNames := n.entries.listReadyBelowRank(topology, rank, now)
 	if n.IsEntry() {
 		n.shortageSince = 0
-		return readyCount < topology.entryCount
+		return len(readyNames) < topology.entryCount
 	}
-	missingCount := topology.entryCount - len(respondingNames)
+	missingCount := topology.entryCount - len(readyNames)
 	if missingCount <= 0 {
 		n.shortageSince = 0
 		return false
@@ -53,11 +53,11 @@ func (n *Node) decideIsEntry(topology *Topology, now time.Duration) bool {
 	}
 	// The candidates take turns, missingCount at a time. The more entries remain, the longer a restart may take.
 	turnCount := 1 + (rank-topology.entryCount)/missingCount
-	if now < n.shortageSince+time.Duration(turnCount*(1+len(respondingNames))-1)*promotionStep {
+	if now < n.shortageSince+time.Duration(turnCount*(1+len(readyNames))-1)*promotionStep {
 		return false
 	}
-	silentNames := slices.DeleteFunc(slices.Clone(topology.ranking[:rank]), func(name string) bool { return slices.Contains(respondingNames, name) })
-	return rank-n.countDown(silentNames, now) < topology.entryCount
+	otherNames := slices.DeleteFunc(slices.Clone(topology.ranking[:rank]), func(name string) bool { return slices.Contains(readyNames, name) })
+	return rank-n.countDown(otherNames, now) < topology.entryCount
 }
 
 // countDown returns how many of names the witnesses have reported as down, and asks them again.

@@ -112,19 +112,16 @@ func (n *Node) receiveStatus(source *entryConn, payload []byte) error {
 	return nil
 }
 
-// listBelowRank returns the responding entries whose rank is lower than rank, and counts the ready ones among them.
-func (t *entryTable) listBelowRank(topology *Topology, rank int, now time.Duration) (names []string, readyCount int) {
+// listReadyBelowRank returns the responding, ready entries whose rank is lower than rank.
+func (t *entryTable) listReadyBelowRank(topology *Topology, rank int, now time.Duration) (names []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, conn := range t.conns {
-		if conn.isResponding(now) && conn.status.IsEntry && topology.getRank(conn.name) < rank {
+		if conn.isResponding(now) && conn.status.IsEntry && conn.status.IsReady && topology.getRank(conn.name) < rank {
 			names = append(names, conn.name)
-			if conn.status.IsReady {
-				readyCount++
-			}
 		}
 	}
-	return names, readyCount
+	return names
 }
 
 // listUsable returns the responding entries, except for any that the election does not need. A coordinator therefore

@@ -190,8 +190,7 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 		s.sendAt = min(s.sendAt, sendAt)
 	}
 
-	// Longer rounds show that most sites queue, so a reply is late only by more than that.
-	lateAt := cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.roundInterval - m.MinRoundInterval
+	lateAt := m.getLateTime(s, stream, now)
 	if state.wasRetransmitted && state.requestCount == 2 && s.isSufficient {
 		lateAt = min(max(lateAt, state.lastSentAt+timeout), lateAt+maxRetransmissionWait)
 	}
@@ -209,6 +208,11 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	}
 }
 
+// getLateTime returns when the reply on stream is late for s. Longer rounds show that most sites queue, so it must be later than that.
+func (m *Machine) getLateTime(s *scatter, stream *Stream, now time.Duration) time.Duration {
+	return cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.roundInterval - m.MinRoundInterval
+}
+
 // getSendTime returns when the next request is due. The interval doubles from the third request on.
 func (t *targetState) getSendTime(timeout time.Duration) time.Duration {
 	if t.requestCount == 0 {
@@ -223,12 +227,13 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 	state := &s.states[position]
 	stream, isRetransmission := state.stream, state.requestCount > 0
 	if !stream.hasCredit(s.deadline, now) {
+		stream.recordWithheldRequest(now)
 		return
 	}
 	state.requestCount++
 	// Half of the budget is reserved for the queries that wait for the site.
 	state.lastSentAt = now
-	if isRetransmission && (stream.acknowledgedID+1 < state.firstRequestID ||
+	if isRetransmission && (stream.acknowledgedID+1 < state.firstRequestID || stream.hasAdvancingQueue(now) && state.isQueued(stream) ||
 		s.mode != wire.ModeWait && stream.retryBudget.IsHalfSpent() || !stream.retryBudget.TrySpend()) {
 		return
 	}
@@ -244,6 +249,11 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 	}
 }
 
+// isQueued reports whether the request was not sent on stream, or the site has not reached it.
+func (t *targetState) isQueued(stream *Stream) bool {
+	return t.stream != stream || t.firstRequestID == 0 || stream.acknowledgedID < t.firstRequestID
+}
+
 // getFinalStatus returns ItemTimeout only if neither load nor lack of time explains the missing reply.
 func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wire.ItemKind {
 	state, stream := &s.states[position], s.targets[position].findStream()
@@ -256,6 +266,8 @@ func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wi
 	case stream == nil:
 		return wire.ItemOffline
 	case state.isDeferred:
+		return wire.ItemShed
+	case stream.advancedAt > m.getLateTime(s, stream, now) && state.isQueued(stream):
 		return wire.ItemShed
 	case hasHadTime(stream.unansweredSince), stream.hasTimedOut && hasHadTime(s.startedAt):
 		return wire.ItemTimeout

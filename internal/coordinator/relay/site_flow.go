@@ -44,6 +44,9 @@ type siteFlow struct {
 	unansweredSince time.Duration
 	// hasTimedOut is set from the end of a silence of gather.MinSiteTimeout until the site has caught up.
 	hasTimedOut bool
+	// advancedAt is the time of the last acknowledgement that shows a queue to advance.
+	advancedAt time.Duration
+	window     requestWindow
 	// suspectedSince is when the site became late, or 0 if its newest reply came in time.
 	suspectedSince time.Duration
 	// minLatencies holds the lowest latency of the current second, which began at secondStartedAt, and of the previous one.
@@ -61,6 +64,10 @@ type sentRequest struct {
 	// position is the site's in the scatter.
 	position int
 	sentAt   time.Duration
+	// unacknowledgedCount counts the requests in flight after this one was sent.
+	unacknowledgedCount uint64
+	// isIsolated is set if the last gather.MinSiteTimeout had no request of another scatter, so that a slow reply is not due to a queue.
+	isIsolated bool
 }
 
 func (f *siteFlow) getRequest(id uint64) *sentRequest { return &f.requests[id%requestHistoryCount] }
@@ -70,22 +77,43 @@ func (f *siteFlow) isSilent(now time.Duration) bool {
 	return f.unansweredSince != 0 && now-f.unansweredSince >= gather.MinSiteTimeout
 }
 
+// hasAdvancingQueue reports whether the site has a backlog, owes replies, and keeps sending.
+func (f *siteFlow) hasAdvancingQueue(now time.Duration) bool {
+	hasQueue := f.window.isActive && now < f.backlogEndsAt || f.lastLatency >= gather.MinSiteTimeout
+	return hasQueue && f.lastRequestID > f.acknowledgedID && now-f.advancedAt < gather.MinSiteTimeout
+}
+
 // hasCredit reports whether the site may get a request that is useless after deadline. It always
 // allows an occasional probe, since a site may have dropped all unacknowledged requests.
 func (f *siteFlow) hasCredit(deadline, now time.Duration) bool {
 	usedCredit := f.lastRequestID - f.acknowledgedID
 	return usedCredit == 0 ||
-		usedCredit < requestHistoryCount/2 && time.Duration(usedCredit)*f.serviceTime < flow.MaxQueueingDelay && now+f.lastLatency < deadline ||
+		usedCredit < f.window.getSize() && time.Duration(usedCredit)*f.serviceTime < flow.MaxQueueingDelay && now+f.lastLatency < deadline ||
 		now-f.getRequest(f.lastRequestID).sentAt >= gather.MinSiteTimeout
+}
+
+// recordWithheldRequest keeps an active window, whose end would release all waiting requests in one round.
+func (f *siteFlow) recordWithheldRequest(now time.Duration) {
+	if f.window.isActive {
+		f.window.endsAt = now + backlogDuration
+		if !f.isSilent(now) {
+			f.backlogEndsAt = f.window.endsAt
+		}
+	}
 }
 
 // recordRequest returns the id of a new request.
 func (f *siteFlow) recordRequest(scatterID uint64, position int, now time.Duration) uint64 {
+	isIsolated := true
+	if f.lastRequestID > f.acknowledgedID {
+		previous := f.getRequest(f.lastRequestID)
+		isIsolated = now-previous.sentAt >= gather.MinSiteTimeout || previous.isIsolated && previous.scatterID == scatterID
+	}
 	f.lastRequestID++
 	for uint64(len(f.requests)) <= f.lastRequestID%requestHistoryCount {
 		f.requests = append(f.requests, sentRequest{})
 	}
-	*f.getRequest(f.lastRequestID) = sentRequest{scatterID, position, now}
+	*f.getRequest(f.lastRequestID) = sentRequest{scatterID, position, now, f.lastRequestID - f.acknowledgedID, isIsolated}
 	f.unansweredSince = cmp.Or(f.unansweredSince, now)
 	return f.lastRequestID
 }
@@ -107,7 +135,12 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 	if isFirstOfRound && f.lastLatency != 0 && now-request.sentAt > f.lastLatency+lossLatencyStep {
 		f.recordDelay(now)
 	}
-	f.acknowledgedID, f.acknowledgedAt, f.lastLatency = requestID, now, max(now-request.sentAt, 1)
+	latency := max(now-request.sentAt, 1)
+	f.window.recordReply(request, latency, f.lastLatency, now)
+	if !f.window.hasOwnDelay() {
+		f.advancedAt = now
+	}
+	f.acknowledgedID, f.acknowledgedAt, f.lastLatency = requestID, now, latency
 	if !isFirstOfRound {
 		// One gap may be a write to the disk, so only a series of gaps raises the estimate.
 		f.serviceTime = min(gap, 4*f.serviceTime+100*time.Microsecond)

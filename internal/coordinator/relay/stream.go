@@ -131,6 +131,9 @@ func (m *Machine) updatePresence(now time.Duration) {
 			if stream.isSilent(now) || stream.hasTimedOut {
 				presence.SilentSites = append(presence.SilentSites, name)
 			}
+			if stream.hasAdvancingQueue(now) {
+				presence.BackloggedSites = append(presence.BackloggedSites, name)
+			}
 			if stream.isUnresponsive(now) {
 				presence.UnresponsiveSites = append(presence.UnresponsiveSites, name)
 			}

@@ -87,6 +87,8 @@ type Presence struct {
 	SilentSites []string `cbor:",omitempty"`
 	// UnresponsiveSites are the SilentSites that still send no reply at all, not even a late one.
 	UnresponsiveSites []string `cbor:",omitempty"`
+	// BackloggedSites have more requests than they can answer, and have answered one within gather.MinSiteTimeout.
+	BackloggedSites []string `cbor:",omitempty"`
 	// ImpairedSites are among Sites. Only status displays use them.
 	ImpairedSites []ImpairedSite
 }

@@ -153,7 +153,7 @@ func (c *cluster) checkWithheld(q *query, record *answer.Record) {
 func (h *hospital) isHealthy() bool {
 	return !h.node.hadFault && slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool {
 		_, wasPathCut := h.node.cutPaths[[2]int{h.node.regionIndex, route.regionIndex}]
-		return !route.hadFault && !wasPathCut
+		return !route.hadFault && !wasPathCut && !slices.Contains(h.cutRoutes, route)
 	})
 }
 

@@ -56,7 +56,9 @@ type hospital struct {
 	name     string
 	versions []*evidenceVersion
 	// routes holds the coordinators of its region, and then its standby.
-	routes      []*coordinatorNode
+	routes []*coordinatorNode
+	// cutRoutes holds those of routes whose link to the site has failed.
+	cutRoutes   []*coordinatorNode
 	node        *siteNode
 	clones      []*siteNode
 	budgetLimit uint64

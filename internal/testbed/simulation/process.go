@@ -26,6 +26,8 @@ type host struct {
 	// isInBurst is the draw for the period of lossBurstTime that ends at burstEndsAt.
 	isInBurst   bool
 	burstEndsAt time.Duration
+	// uplinkIdleAt is when the host has sent what waits for its uplink.
+	uplinkIdleAt time.Duration
 	// hadFault is set by every fault other than load.
 	hadFault bool
 	usage
@@ -44,7 +46,11 @@ type conditions struct {
 	partitionID int
 	// isCutOffFromStore drops the packets between the host and the store nodes.
 	isCutOffFromStore bool
-	lossProbability   float64
+	// blockedTargets are the hosts to which the packets of this one are dropped.
+	blockedTargets []*host
+	// uplinkBytesPerSecond, unless it is 0, limits what the host sends on all its connections together.
+	uplinkBytesPerSecond int
+	lossProbability      float64
 	// lossBurstTime, unless it is 0, makes the host lose all or none of the packets that it sends in each such period.
 	lossBurstTime time.Duration
 	// isLossless exempts the host's connections from its peers' lossProbability.

@@ -21,8 +21,9 @@ type Result struct {
 // schedule is random faults and requests on a small cluster, and then its recovery.
 type schedule struct {
 	*cluster
-	faultsEndAt    time.Duration
-	hasRegionFault bool
+	faultsEndAt time.Duration
+	// leadingFaults is nil, or holds the kinds of which one precedes the other faults.
+	leadingFaults []fault
 }
 
 // RunSchedule runs the schedule of seed. Unless log is nil, it receives the faults and the results of the requests.
@@ -32,7 +33,12 @@ func RunSchedule(seed uint64, log io.Writer) Result {
 
 // RunRegionSchedule is RunSchedule on more regions, and with one of regionFaults before the other faults.
 func RunRegionSchedule(seed uint64, log io.Writer) Result {
-	return (&schedule{cluster: newCluster(seed, 5+int(seed%3/2), 10+int(seed%7), log), hasRegionFault: true}).run(seed)
+	return (&schedule{cluster: newCluster(seed, 5+int(seed%3/2), 10+int(seed%7), log), leadingFaults: regionFaults}).run(seed)
+}
+
+// RunLinkSchedule is RunRegionSchedule with one of linkFaults.
+func RunLinkSchedule(seed uint64, log io.Writer) Result {
+	return (&schedule{cluster: newCluster(seed, 3+int(seed%3), 9+int(seed%7), log), leadingFaults: linkFaults}).run(seed)
 }
 
 func (s *schedule) run(seed uint64) Result {
@@ -59,9 +65,9 @@ func (s *schedule) run(seed uint64) Result {
 func (s *schedule) runFaults(t *task) {
 	duration := drawChoice(s.simulator, 3*time.Second, 6*time.Second, 6*time.Second, 14*time.Second)
 	maxFaultCount := 7
-	if s.hasRegionFault {
+	if s.leadingFaults != nil {
 		duration, maxFaultCount = 14*time.Second, 3
-		s.schedule(s.drawDuration(4*time.Second), func() { s.injectFault(drawChoice(s.simulator, regionFaults...)) })
+		s.schedule(s.drawDuration(4*time.Second), func() { s.injectFault(drawChoice(s.simulator, s.leadingFaults...)) })
 		for range 30 {
 			s.schedule(s.drawDuration(duration-1), s.sendRandomRequest)
 		}

@@ -34,6 +34,10 @@ func TestRegionSchedules(t *testing.T) {
 	runSchedules(t, RunRegionSchedule, (*scheduleCount+3)/4, regionFaults, []string{"site late", "site offline", "site shed"})
 }
 
+func TestLinkSchedules(t *testing.T) {
+	runSchedules(t, RunLinkSchedule, (*scheduleCount+3)/4, linkFaults, []string{"site late", "site shed"})
+}
+
 func runSchedules(t *testing.T, run func(uint64, io.Writer) Result, count uint64, faults []fault, expectedNames []string) {
 	// A schedule has a small live heap, so the default spends most of the time collecting.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

@@ -28,9 +28,9 @@ type tcpSender struct {
 
 // segment is one write. arrivalAt is 0 while it is lost.
 type segment struct {
-	frames          []frame
-	lostPacketCount int
-	arrivalAt       time.Duration
+	frames                     []frame
+	byteCount, lostPacketCount int
+	arrivalAt                  time.Duration
 }
 
 // getDelay returns half of a round trip of 20 ms within a group, 40 ms between neighbours and 80 ms otherwise.
@@ -45,7 +45,7 @@ func (h *host) drawLoss(other *host) bool {
 	if h.partitionID != other.partitionID || h.isPoweredOff || other.isPoweredOff {
 		return true
 	}
-	if h.cutPaths[[2]int{h.regionIndex, other.regionIndex}] {
+	if h.cutPaths[[2]int{h.regionIndex, other.regionIndex}] || slices.Contains(h.blockedTargets, other) {
 		return true
 	}
 	if h.isCutOffFromStore && other.Role == transport.RoleStore || other.isCutOffFromStore && h.Role == transport.RoleStore {
@@ -63,6 +63,15 @@ func (h *host) drawLoss(other *host) bool {
 	return h.isInBurst
 }
 
+// reserveUplink returns when the last of byteCount further bytes has left the host.
+func (h *host) reserveUplink(byteCount int) time.Duration {
+	if h.uplinkBytesPerSecond == 0 {
+		return h.now
+	}
+	h.uplinkIdleAt = max(h.uplinkIdleAt, h.now) + time.Duration(byteCount)*time.Second/time.Duration(h.uplinkBytesPerSecond)
+	return h.uplinkIdleAt
+}
+
 func (c *conn) sendReset() {
 	if !c.peer.isClosed && !c.drawLoss(c.peer.host) {
 		c.schedule(max(c.getDelay(c.peer.host), c.lastArrivalAt-c.now), func() { c.peer.enqueue(func() { c.peer.Close(errClosed) }) })
@@ -74,7 +83,7 @@ func (c *conn) sendSegment(frames []frame) {
 	for index := range frames {
 		byteCount += len(frames[index].payload)
 	}
-	c.segments = append(c.segments, segment{frames: frames, lostPacketCount: 1 + byteCount/packetBytes})
+	c.segments = append(c.segments, segment{frames: frames, byteCount: byteCount, lostPacketCount: 1 + byteCount/packetBytes})
 	c.transmitSegment(len(c.segments) - 1)
 	c.deliverSegments()
 }
@@ -90,7 +99,7 @@ func (c *conn) transmitSegment(index int) (hasArrived bool) {
 		c.scheduleRetransmission((minRetransmissionTimeout + 2*delay) << c.timeoutCount)
 		return false
 	}
-	sent.arrivalAt = c.now + delay + c.drawDuration(time.Millisecond)
+	sent.arrivalAt = c.reserveUplink(sent.byteCount) + delay + c.drawDuration(time.Millisecond)
 	if c.segments[0].arrivalAt == 0 {
 		c.scheduleRetransmission(5 * delay / 2) // The selective acknowledgement reveals the earlier loss.
 	}

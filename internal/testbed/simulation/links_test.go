@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// In each of these tests the sites are healthy, so the checker rejects an escalation for them.
+
+func TestSiteIsAskedOnItsOnlyWorkingStream(t *testing.T) {
+	for workingIndex := range coordinatorsPerRegion + 1 {
+		for _, directions := range []linkDirections{toSite, fromSite, toSite | fromSite} {
+			t.Run(fmt.Sprintf("route %d/directions %d", workingIndex, directions), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(*firstSeed, 3, datasetCount, nil)
+				c.tuning.SecondPathRate = new(0.0)
+				var settled []*response
+				require.NoError(t, c.runScenario(func(driver *task) {
+					c.sendLoad(driver, *outageRate, 4*time.Second)
+					c.cutSiteLinks(0, workingIndex, directions)
+					c.cutSiteLinks(1, workingIndex, directions)
+					c.sendLoad(driver, *outageRate, 3*time.Second)
+					settled = c.sendLoad(driver, *outageRate, 4*time.Second)
+					c.waitForResults(driver)
+				}))
+				requireNoFailure(t, settled, 0)
+			})
+		}
+	}
+}
+
+// The uplink carries a share of what two paths use. One path fits in 60% of it, and not in 20%.
+func TestBacklogOfANarrowUplinkSavesNoEscalation(t *testing.T) {
+	for _, test := range []struct {
+		percent       int
+		pauseDuration time.Duration
+	}{{60, 1300 * time.Millisecond}, {60, 900 * time.Millisecond}, {20, 0}, {10, 0}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			site := c.hospitals[0].node
+			var settled []*response
+			require.NoError(t, c.runScenario(func(driver *task) {
+				c.sendLoad(driver, peakRate, 2*time.Second)
+				byteCount := site.byteCount
+				c.sendLoad(driver, peakRate, time.Second)
+				site.uplinkBytesPerSecond = (site.byteCount - byteCount) * test.percent / 100
+				c.sendLoad(driver, peakRate, 2*time.Second)
+				site.setPaused(true)
+				c.sendLoad(driver, peakRate, test.pauseDuration)
+				site.setPaused(false)
+				c.sendLoad(driver, peakRate, 10*time.Second)
+				settled = c.sendLoad(driver, peakRate, 3*time.Second)
+				c.waitForResults(driver)
+			}))
+			t.Logf("%+v", summarizeLatency(settled))
+			if test.percent > 50 {
+				requireNoFailure(t, settled, 0)
+			}
+		})
+	}
+}
+
+// The site's delay is its own, so a query that needs it escalates and does not fail.
+func TestSiteWithAConstantDelayIsLate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 3, datasetCount, nil)
+	var settled []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		site := c.hospitals[0].node
+		site.hadFault, site.extraDelay = true, 1250*time.Millisecond
+		c.sendLoad(driver, *outageRate, 8*time.Second)
+		settled = c.sendLoad(driver, *outageRate, 10*time.Second)
+		c.waitForResults(driver)
+	}))
+	requireNoFailure(t, settled, 0)
+}
+
+func TestSiteThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
+	site := c.hospitals[0].node
+	var results []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		site.killProcess()
+		driver.sleep(5 * time.Second)
+		c.setPathCut(0, 1, true)
+		site.startProcess()
+		driver.sleep(time.Second)
+		for range 20 {
+			results = append(results, c.submitQuery(c.findCoordinator("r001-c0"), c.newQuery(rareIndex)))
+			driver.sleep(300 * time.Millisecond)
+		}
+		c.waitForResults(driver)
+	}))
+	if slices.ContainsFunc(results, func(result *response) bool { return result.err == nil }) {
+		t.Errorf("the results are %v, expected only errors", results)
+	}
+}
+
+func TestEntriesWithoutTheStoreAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 5, datasetCount, nil)
+	c.network.Entries = []string{"r000-c1", "r002-c1"}
+	var settled []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		var entries []*coordinatorNode
+		for _, name := range c.network.Entries {
+			node := c.findCoordinator(name)
+			node.hadFault, node.isCutOffFromStore, entries = true, true, append(entries, node)
+		}
+		c.sendLoad(driver, *outageRate, 8*time.Second, entries...)
+		settled = c.sendLoad(driver, *outageRate, 4*time.Second, entries...)
+		c.waitForResults(driver)
+	}))
+	requireNoFailure(t, settled, 0)
+}
