@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 )
@@ -63,6 +64,7 @@ func (s *apiServer) ServeHTTP(response http.ResponseWriter, request *http.Reques
 func (s *apiServer) serveRequests(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler: s, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ConnContext: api.AddConnToContext,
 		// A stream's write timeout cannot end it while the connection's write is blocked.
 		HTTP2:     &http.HTTP2Config{WriteByteTimeout: requestTimeout},
 		ConnState: node.NewConnectionLimit(apiDescriptorShare).SetState, ErrorLog: slog.NewLogLogger(s.runtime.Logger.Handler(), slog.LevelWarn),

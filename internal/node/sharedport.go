@@ -72,6 +72,9 @@ type redirectedConn struct {
 	writer io.Writer
 }
 
+// NetConn returns the socket, for transport.GetIdleTime.
+func (c *redirectedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *redirectedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func (c *redirectedConn) Write(buffer []byte) (int, error) { return c.writer.Write(buffer) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -52,7 +53,8 @@ func (s *server) registerConsultationOperations() {
 }
 
 func (s *server) submitConsultation(ctx context.Context, input *struct{ Body consultationRequest }) (*consultationOutput, error) {
-	deadline := getCaller(ctx).receivedAt.Add(subtractResponseMargin(client.MaxTimeout))
+	startedAt := slices.MinFunc([]time.Time{getCaller(ctx).receivedAt, getCaller(ctx).getStartTime()}, time.Time.Compare)
+	deadline := startedAt.Add(subtractResponseMargin(client.MaxTimeout))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var listing sync.WaitGroup

@@ -88,7 +88,7 @@ func (s *server) awaitEntry(authorized *caller, body []byte) (*forwardedResponse
 	if writer := authorized.heartbeatWriter; writer != nil {
 		defer s.startHeartbeats(writer)()
 	}
-	request := authorized.request
+	request, startedAt := authorized.request, authorized.getStartTime()
 	forwarded := forwardedRequest{
 		Session: authorized.session.Export(), Grant: s.newGrant(authorized), DefaultQueryID: client.NewQueryID(),
 		Method: request.Method, URI: request.URL.RequestURI(), RemoteAddress: request.RemoteAddr,
@@ -104,13 +104,14 @@ func (s *server) awaitEntry(authorized *caller, body []byte) (*forwardedResponse
 	timeout = (timeout + subtractResponseMargin(timeout)) / 2
 	var received mesh.Response
 	done := make(chan error, 1)
-	defer s.Entries.Forward(
-		mesh.Request{Payload: wire.Marshal(forwarded), Affinity: affinity, Timeout: timeout, Age: authorized.authenticationTime},
+	cancel := s.Entries.Forward(
+		mesh.Request{Payload: wire.Marshal(forwarded), Affinity: affinity, Timeout: timeout, Age: time.Since(startedAt)},
 		func(response mesh.Response, err error) {
 			received = response
 			done <- err
 		},
-	)()
+	)
+	defer cancel()
 	select {
 	case err := <-done:
 		if err != nil {
@@ -187,15 +188,6 @@ func (s *server) newGrant(authorized *caller) auth.Grant {
 		return authorized.forwarded.Grant
 	}
 	return s.authenticator.NewGrant(getBearerToken(authorized.request), &authorized.session)
-}
-
-// getStartTime returns when the request's timeout began. The coordinator that forwarded a request reports
-// its failure at the end of that timeout, so no delay in this process may move it.
-func (c *caller) getStartTime() time.Time {
-	if c.forwarded != nil {
-		return c.receivedAt
-	}
-	return time.Now().Add(-c.authenticationTime)
 }
 
 // newQueryID returns the id of a query whose request has none.

@@ -38,6 +38,21 @@ func (c *Conn) GetRetransmissionCount() (segmentCount uint32, isKnown bool) {
 	return segmentCount, isKnown
 }
 
+// GetIdleTime returns how long ago the kernel last received data on the TCP socket under conn, whether or not the process
+// has read it, and whether the peer has closed the connection. Both are zero if that is unknown.
+func GetIdleTime(conn net.Conn) (idleTime time.Duration, isClosed bool) {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return GetIdleTime(wrapper.NetConn())
+	}
+	controlSocket(conn, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			idleTime = time.Duration(info.Last_data_recv) * time.Millisecond
+			isClosed = info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
+		}
+	})
+	return idleTime, isClosed
+}
+
 // selectCongestionControl selects BBR. CUBIC, the usual default, takes random loss for congestion: at 1% loss its window
 // is about 4 segments, so that one save takes several round trips. A kernel without the tcp_bbr module keeps its default.
 func selectCongestionControl(socket net.Conn) {
