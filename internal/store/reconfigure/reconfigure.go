@@ -40,25 +40,29 @@ func (c Change) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var links []*transport.Link
-	addresses := map[string]string{}
-	for _, name := range c.Members {
-		index := slices.IndexFunc(c.Nodes, func(node transport.Peer) bool { return node.Name == name })
-		if index < 0 {
-			return fmt.Errorf("the network file lists no store node %q; add it with `oncopool network add-store`", name)
-		}
-		links, addresses[name] = append(links, c.Endpoint.StartLink(ctx, c.Nodes[index], nil)), c.Nodes[index].Address
-	}
 	register := membershipRegister{client: storeclient.New(ctx, c.Endpoint, c.Nodes)}
 	current, err := register.read(ctx)
 	if err != nil {
 		return err
+	}
+	var links []*transport.Link
+	addresses := map[string]string{}
+	for _, name := range c.Members {
+		// A restore can bring back members that were removed since. They stay absent until later changes replace them.
+		if index := slices.IndexFunc(c.Nodes, func(node transport.Peer) bool { return node.Name == name }); index >= 0 {
+			links, addresses[name] = append(links, c.Endpoint.StartLink(ctx, c.Nodes[index], nil)), c.Nodes[index].Address
+		} else if !slices.Contains(current.Members, name) {
+			return fmt.Errorf("the network file lists no store node %q; add it with `oncopool network add-store`", name)
+		}
 	}
 	admitted := current
 	admitted.Version, admitted.Candidates, admitted.Addresses = current.Version+1, current.ListAdded(c.Members), addresses
 	final, err := admitted.WithMembers(c.Members)
 	if err != nil {
 		return err
+	}
+	if listedCount, quorumSize := len(links)-len(current.ListAdded(c.Members)), protocol.GetQuorumSize(len(c.Members)); listedCount < quorumSize {
+		return fmt.Errorf("the network file lists %d of the remaining members, but the new nodes need %d; add the others with `oncopool network add-store`", listedCount, quorumSize)
 	}
 	if len(admitted.Candidates)+len(current.Candidates) > 0 {
 		if err := register.swap(ctx, admitted); err != nil {
