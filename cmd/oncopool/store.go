@@ -18,7 +18,7 @@ const backupLockFileName = "backup.lock"
 
 func init() {
 	storeCommand := &cobra.Command{Use: "store", Short: "Run, back up, restore or change the nodes of the replicated answer store"}
-	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand(), newStoreBackupCommand(), newStoreRestoreCommand(), newStoreSetMembersCommand())
+	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand(), newStoreBackupCommand(), newStoreRestoreCommand(), newStoreSetMembersCommand(), newStoreDisplacedCommand())
 	rootCommand.AddCommand(storeCommand)
 }
 
@@ -123,7 +123,7 @@ func newStoreRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run a store node", Args: cobra.NoArgs}
 	configPath := addNodeFlags(command)
 	absentNodes := command.Flags().StringSlice("recover-without", nil,
-		"finish a cold start without these `nodes`; can lose answers unless the disks of all other nodes are current")
+		"finish a cold start without these `nodes`; answers are missing until they return, unless the disks of all other nodes are current")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings, err := config.LoadStore(*configPath)
 		if err != nil {

@@ -40,10 +40,15 @@ func setRegistryAction(command *cobra.Command, defaultTimeout time.Duration, run
 func watchStore(ctx context.Context, directory string, logger *slog.Logger) {
 	// Each session reads the credentials and the store's addresses again, and writes the watermark at its end.
 	const sessionDuration, retryInterval = 10 * time.Minute, time.Second
+	var previous *storeclient.Client
 	for ctx.Err() == nil && node.CheckOwner(directory) == nil {
 		nextAttempt := time.After(retryInterval)
 		sessionContext, cancel := context.WithTimeout(ctx, sessionDuration)
 		if store, err := connectStore(sessionContext, directory); err == nil { // a new network has no store yet
+			if previous != nil {
+				store.ContinueFrom(previous)
+			}
+			previous = store
 			store.WatchForRollback(sessionContext, filepath.Join(directory, storeclient.WatermarkFileName), logger)
 		}
 		cancel()

@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/coordinator/receipts"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/node"
@@ -54,6 +55,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		defer store.KeepWatermark(filepath.Join(settings.DataDir, storeclient.WatermarkFileName), runtime.Logger)()
 	}
 	parts := startServices(connectionContext, store, settings.RelayTuning, runtime)
+	parts.receipts = receipts.Start(connectionContext, store, runtime.Logger)
 	if settings.DataDir != "" {
 		parts.relay.GetHolder().CacheDirectory = filepath.Join(settings.DataDir, "catalogs")
 	}

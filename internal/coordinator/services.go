@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/coordinator/receipts"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/status"
@@ -44,6 +45,8 @@ type services struct {
 	checkAPI func() error
 	// serveForwarded is set before setNetwork.
 	serveForwarded func(ctx context.Context, payload []byte, startedAt time.Time) mesh.Response
+	// receipts is set before servePeers, or is nil.
+	receipts *receipts.Exchange
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }
@@ -135,6 +138,9 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 				return transport.Handler{}, err
 			}
 			handler := s.siteReports.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn))
+			if s.receipts != nil {
+				handler = s.receipts.WrapHandler(conn, handler)
+			}
 			if s.wrapSiteHandler != nil {
 				handler = s.wrapSiteHandler(peer.Name, handler)
 			}

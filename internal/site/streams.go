@@ -59,6 +59,7 @@ type streams struct {
 	isOffRoster atomic.Bool
 	// contactTime is the start of the last store call that succeeded, or nil.
 	contactTime atomic.Pointer[time.Time]
+	receipts    storeReceipts
 
 	mutex sync.Mutex
 	// routes is nil until setNetwork.
@@ -137,7 +138,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	handler.OnClose = func(error) {
 		s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
 	}
-	return handler, nil
+	return s.receipts.wrapHandler(opened.conn, handler), nil
 }
 
 // attach asks for requests on a stream as soon as the site answers, and retries until it gets them.

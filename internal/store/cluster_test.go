@@ -239,6 +239,19 @@ func (c *testCluster) newClient() kv.Client {
 	return storeclient.New(c.test.Context(), c.newEndpoint(transport.RoleCoordinator, "client"), c.peers)
 }
 
+// newPollingClient returns a client that reads the directory until the test ends, as a coordinator does.
+func (c *testCluster) newPollingClient(name string) *storeclient.Client {
+	ctx := c.test.Context()
+	client := storeclient.New(ctx, c.newEndpoint(transport.RoleCoordinator, name), c.peers)
+	require.Value(client.SyncDirectory(ctx))
+	go func() {
+		for ; ctx.Err() == nil; sleepUnlessDone(ctx, 100*time.Millisecond) {
+			_, _ = client.SyncDirectory(ctx) // It fails only when ctx is done.
+		}
+	}()
+	return client
+}
+
 func (c *testCluster) newContext(timeout time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(c.test.Context(), timeout)
 	c.test.Cleanup(cancel)

@@ -138,6 +138,13 @@ func (s *Server) execute(call transport.Call, request *protocol.Request, mayWrit
 
 // handleClientMessage skips the messages that a later release adds.
 func (s *Server) handleClientMessage(clientName string, kind transport.Kind, payload []byte, mayWrite acceptor.WritePermission) error {
+	if kind == protocol.KindClientReport {
+		var report protocol.ClientReport
+		if err := wire.Unmarshal(payload, &report); err != nil {
+			return err
+		}
+		return s.acceptor.SetClientReport(clientName, report)
+	}
 	if kind != protocol.KindLearn {
 		return nil
 	}

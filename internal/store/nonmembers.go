@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -17,6 +16,7 @@ const (
 	// nonMemberPollInterval also precedes the first call, so that the members' history counts before a non-member's.
 	nonMemberPollInterval = time.Second
 	// nonMemberTimeout is how long after its start a node waits for a non-member, which may never have run.
+	// After that it waits only if nothing shows that the disks are current.
 	nonMemberTimeout = 5 * time.Second
 )
 
@@ -44,7 +44,8 @@ func (s *Server) pollNonMembers(ctx context.Context, endpoint *transport.Endpoin
 		}
 		var scope acceptor.ColdStartScope
 		if s.acceptor.IsRecovering() {
-			scope.AwaitsNonMembers = !s.askNonMembers(ctx, endpoint)
+			scope.SilentNonMembers = s.askNonMembers(ctx, endpoint)
+			scope.AwaitsNonMembers = len(scope.SilentNonMembers) > 0
 			if time.Now().After(deadline) {
 				_, scope.UnlistedMembers = s.listNonMembers()
 				scope.AwaitsNonMembers = false
@@ -54,22 +55,22 @@ func (s *Server) pollNonMembers(ctx context.Context, endpoint *transport.Endpoin
 	}
 }
 
-// askNonMembers reports whether every non-member has replied.
-func (s *Server) askNonMembers(ctx context.Context, endpoint *transport.Endpoint) bool {
+// askNonMembers returns the non-members that have not replied.
+func (s *Server) askNonMembers(ctx context.Context, endpoint *transport.Endpoint) (silentNames []string) {
 	ctx, cancel := context.WithTimeout(ctx, nonMemberTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	var hasFailure atomic.Bool
 	nonMembers, _ := s.listNonMembers()
-	for _, nonMember := range nonMembers {
+	names := listNames(nonMembers)
+	for index, nonMember := range nonMembers {
 		calls.Go(func() {
-			if s.askNonMember(ctx, endpoint, nonMember) != nil {
-				hasFailure.Store(true)
+			if s.askNonMember(ctx, endpoint, nonMember) == nil {
+				names[index] = ""
 			}
 		})
 	}
 	calls.Wait()
-	return !hasFailure.Load()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func (s *Server) askNonMember(ctx context.Context, endpoint *transport.Endpoint, nonMember transport.Peer) error {

@@ -6,10 +6,11 @@ import (
 	"tolvera.example/oncopool/internal/store/collection"
 )
 
-// silentPeerTimeouts holds how long a recovery waits for the silent peers once it could end on a Basis without them.
+// silentPeerTimeouts holds how long a recovery waits for the silent peers and clients once it could end on a Basis without them.
 var silentPeerTimeouts = map[collection.Basis]time.Duration{
-	// This covers the longest redial delay and a handshake.
-	collection.BasisMemory: 1500 * time.Millisecond,
+	// These cover the longest redial delay and a handshake: of a client in a cold start, and otherwise of a peer.
+	collection.BasisAllDisks: 1500 * time.Millisecond,
+	collection.BasisMemory:   1500 * time.Millisecond,
 	// This also lets the clients notice a power loss, connect again, and report their latest writes.
 	collection.BasisSpareDisk: 6 * time.Second,
 }

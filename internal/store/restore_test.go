@@ -14,6 +14,8 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/store/reconfigure"
 	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -125,6 +127,27 @@ func TestRestoreDoesNotWaitForRemovedNode(t *testing.T) {
 	c.expectSaved("earlier")
 }
 
+func TestRemovedMembersAreReplacedInTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	for _, node := range c.nodes[:5] {
+		options := node.options
+		options.Nodes = c.peers[:5]
+		require.NoError(t, Initialize(options))
+	}
+	c.start(c.nodes...)
+	c.awaitReady(c.nodes[:5]...)
+	c.stop(c.nodes[:2]...)
+	for _, members := range [][]string{{"store-5", "store-1"}, {"store-5", "store-6"}} {
+		change := reconfigure.Change{
+			Endpoint: c.newEndpoint(transport.RoleOperator, "operator"), Nodes: c.peers[2:],
+			Members: append(members, listNames(c.peers[2:5])...), ReportProgress: func(string) {},
+		}
+		require.NoError(t, change.Run(c.newContext(testTimeout)))
+	}
+	c.awaitReady(c.nodes[2:]...)
+}
+
 func TestReturnOfAbandonedMemberReportsTheLossOnce(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestored ", isRestored), func(t *testing.T) {
@@ -133,29 +156,91 @@ func TestReturnOfAbandonedMemberReportsTheLossOnce(t *testing.T) {
 			if isRestored {
 				c.markRestored(c.nodes[:3]...)
 			}
-			c.start(c.nodes[:3]...)
+			c.startWithout(c.nodes[:3], "store-3", "store-4")
 			c.awaitReady(c.nodes[:3]...)
 			expectedVersion := max(c.readRestoreVersion(), 1)
 			for _, abandoned := range c.nodes[3:] {
 				c.startWithRefills(abandoned)
-				require.WaitUntil(t, testTimeout, "the abandoned node quarantines its disk", func() bool {
+				require.WaitUntil(t, testTimeout, "the abandoned node moves its disk aside", func() bool {
 					names, _ := abandoned.options.FileSystem.List(abandoned.options.DataDirectory)
-					return strings.Contains(fmt.Sprint(names), "quarantine")
+					return strings.Contains(fmt.Sprint(names), abandonedInfix)
 				})
 				if version := c.readRestoreVersion(); version != expectedVersion {
 					t.Errorf("%s has version %d, expected %d", kv.RestoreKey, version, expectedVersion)
 				}
 			}
 			require.NoError(t, c.setMembers(testTimeout, 0, 1, 2, 3, 4))
+			c.waitUntilReadable("later")
 		})
 	}
+}
+
+func (c *testCluster) startWithout(nodes []*testNode, absentNodes ...string) {
+	for _, node := range nodes {
+		node.options.AbsentNodes = absentNodes
+		c.start(node)
+		node.options.AbsentNodes = nil
+	}
+}
+
+func (c *testCluster) waitUntilReadable(key string) {
+	client := c.newClient()
+	require.WaitUntil(c.test, testTimeout, key+" is readable", func() bool {
+		value, err := client.Get(c.newContext(testTimeout), key)
+		return err == nil && value.Equal(kvtest.NewValue(key))
+	})
+}
+
+func TestRestoreWaitsForALaterMember(t *testing.T) {
+	t.Parallel()
+	c := startChangedCluster(t, 5, 3, 0, 1, 2, 3, 4)
+	c.markRestored(c.nodes[:3]...)
+	c.start(c.nodes[:3]...)
+	require.WaitUntil(t, testTimeout, "the node names the later members", func() bool {
+		return strings.Contains(fmt.Sprint(c.nodes[0].CheckReady()), "--recover-without store-3,store-4")
+	})
+	c.expectUnavailable("later")
+	c.start(c.nodes[3:]...)
+	c.expectSaved("later")
+}
+
+func TestAbsentNodeAddsItsAnswersAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.putOnce("earlier")
+	rollBack := c.snapshotDisks(c.nodes[:2]...)
+	c.putOnce("lost")
+	c.putOnce("reused")
+	survivor := c.nodes[2]
+	c.restart(survivor)
+	survivor.database.sync()
+	c.stop(c.nodes...)
+	rollBack()
+	c.markRestored(c.nodes[:2]...)
+	c.startWithout(c.nodes[:2], "store-2")
+	client, second := c.newClient(), kv.Value{Body: []byte("second")}
+	require.Value(kvtest.Put(c.newContext(testTimeout), client, "reused", second))
+
+	c.startWithRefills(survivor)
+	c.waitUntilReadable("lost")
+	c.expectValue("reused", second)
+	require.WaitUntil(t, testTimeout, "the first value is displaced", func() bool {
+		return slices.ContainsFunc(require.Value(client.ListIndex(c.newContext(testTimeout), kv.DisplacedPrefix+"reused/", 10)), func(key string) bool {
+			value, err := client.Get(c.newContext(testTimeout), key)
+			return err == nil && value.Equal(kvtest.NewValue("reused"))
+		})
+	})
+	require.WaitUntil(t, testTimeout, "the abandoned database is quarantined", func() bool {
+		names := fmt.Sprint(require.Value(survivor.options.FileSystem.List(survivor.options.DataDirectory)))
+		return strings.Contains(names, quarantineInfix) && !strings.Contains(names, abandonedInfix)
+	})
 }
 
 func TestEmptyNodeDoesNotSpreadAbandonedMembers(t *testing.T) {
 	t.Parallel()
 	c := startChangedCluster(t, 5, 3, 0, 1, 2, 3, 4)
 	c.markRestored(c.nodes[:3]...)
-	c.start(c.nodes[:3]...)
+	c.startWithout(c.nodes[:3], "store-3", "store-4")
 	c.awaitReady(c.nodes[:3]...)
 	c.putOnce("since the restore")
 	c.stop(c.nodes...)
@@ -187,7 +272,7 @@ func TestInitializeAfterLossOfTheStoreReportsIt(t *testing.T) {
 				node.options.IsStoreFounded = true
 				require.NoError(t, Initialize(node.options))
 			}
-			c.start(c.nodes[:3]...)
+			c.startWithout(c.nodes[:3], listNames(c.peers[3:])...)
 			c.awaitReady(c.nodes[:3]...)
 			c.expectLossReport(test.lostCount > 1)
 		})

@@ -91,10 +91,13 @@ func runWithRefills(options Options, serve func(*Server) error) error {
 		if _, isCorrupt := errors.AsType[*acceptor.CorruptionError](err); !isCorrupt && !errors.Is(err, acceptor.ErrRefillRequired) {
 			return err
 		}
-		// The files are kept: they may hold the only copy of abandoned writes.
-		quarantinePath := fmt.Sprintf("%s.quarantine-%d", options.getDatabasePath(), time.Now().UnixMilli())
-		options.Logger.Error("refilling the node from its peers; delete the quarantined directory once the node is ready", "directory", quarantinePath, "error", err)
-		if renameErr := options.FileSystem.Rename(options.getDatabasePath(), quarantinePath); renameErr != nil {
+		infix, advice := quarantineInfix, "delete the quarantined directory once the node is ready"
+		if errors.Is(err, acceptor.ErrForeignHistory) {
+			infix, advice = abandonedInfix, "keep the abandoned directory, whose answers the node then adds to the store"
+		}
+		keptPath := fmt.Sprintf("%s%s%d", options.getDatabasePath(), infix, time.Now().UnixMilli())
+		options.Logger.Error("refilling the node from its peers; "+advice, "directory", keptPath, "error", err)
+		if renameErr := options.FileSystem.Rename(options.getDatabasePath(), keptPath); renameErr != nil {
 			return errors.Join(err, renameErr)
 		}
 		// The operator named the absent nodes on the assumption that this disk is current.

@@ -16,6 +16,7 @@
 // A node with a corrupt block fails the requests that need the block, and serves the rest. Once its peers can refill it,
 // it quarantines its database and starts empty. Damaged nodes do so one at a time. A database that cannot be opened,
 // or that has a gap in its numbered write batches, is quarantined at once.
+// A database of an abandoned history is quarantined only after the refilled node has added its values.
 package store
 
 import (
@@ -77,9 +78,7 @@ func (o *Options) normalize() (members []string, err error) {
 		o.Metrics = prometheus.NewRegistry()
 	}
 	o.Nodes = slices.SortedFunc(slices.Values(o.Nodes), func(left, right transport.Peer) int { return cmp.Compare(left.Name, right.Name) })
-	for _, node := range o.Nodes {
-		members = append(members, node.Name)
-	}
+	members = listNames(o.Nodes)
 	if !slices.Contains(members, o.Name) {
 		return nil, fmt.Errorf("node %q is not one of the store nodes %v", o.Name, members)
 	}
@@ -87,6 +86,13 @@ func (o *Options) normalize() (members []string, err error) {
 		return members[:protocol.MinNodeCount], nil
 	}
 	return members[:protocol.MaxNodeCount], nil
+}
+
+func listNames(nodes []transport.Peer) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
 }
 
 func (o *Options) getDatabasePath() string {
@@ -181,7 +187,7 @@ func Open(options Options) (*Server, error) {
 		s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
 			Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: protocol.NewRandomID, Limits: cmp.Or(options.limits, acceptor.DefaultLimits()),
 			GetMaxRestoreID: func() uint64 { return newRestoreID(time.Now().Add(maxClockSkew)) },
-			StoresMarks:     true,
+			StoresMarks:     true, AwaitsClients: true, ConfiguredNodes: listNames(options.Nodes),
 		})
 		return err
 	})
@@ -211,6 +217,7 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	defer cancel(nil)
 	workers.Go(func() { s.scrubUntilDamaged(ctx) })
 	workers.Go(func() { s.watchDiskSpace(ctx) })
+	workers.Go(func() { s.salvageAbandonedDatabases(ctx) })
 	workers.Go(func() { s.syncer.run(ctx) })
 	for range readWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.reads) })
@@ -240,7 +247,7 @@ func (s *Server) CheckReady() error {
 			return fmt.Errorf("%w: %s reports that %w", node.ErrNeedsOperator, name, errDuplicateProcess)
 		}
 	}
-	if errors.Is(err, acceptor.ErrTooFewDisks) || errors.Is(err, acceptor.ErrForeignHistory) || errors.Is(err, acceptor.ErrNotMember) {
+	if errors.Is(err, acceptor.ErrTooFewDisks) || errors.Is(err, acceptor.ErrDisksUnconfirmed) || errors.Is(err, acceptor.ErrForeignHistory) || errors.Is(err, acceptor.ErrNotMember) {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
 	return err

@@ -112,7 +112,7 @@ func TestBareMajorityWaitsUnlessOperatorExcludesTheOthers(t *testing.T) {
 func TestFourIntactDisksRecoverWithoutTheFifth(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
-	client := c.newClient()
+	client := c.newPollingClient("writer")
 	c.put(client, "answer")
 	c.stop(c.nodes...)
 	c.start(c.nodes[:4]...)
@@ -145,13 +145,35 @@ func TestClientThatKnowsOfALostWriteKeepsTheStoreWaiting(t *testing.T) {
 	rollBackFirst()
 	rollBackSecond()
 
-	_, stopClient = startClient()
+	client, stopClient = startClient()
 	defer stopClient()
+	go func() { _, _ = client.SyncDirectory(t.Context()) }()
 	c.start(c.nodes[:4]...)
 	require.WaitUntil(t, testTimeout, "the node names the client", func() bool {
 		return strings.Contains(fmt.Sprint(c.nodes[0].CheckReady()), "a write that writer saw confirmed")
 	})
 	time.Sleep(silentPeerTimeouts[collection.BasisSpareDisk] + time.Second)
+	c.expectUnavailable("answer")
+	c.start(c.nodes[4])
+	c.expectSaved("answer")
+}
+
+// Each disk seems intact, and no running process knows of the answer.
+func TestFourDisksWaitWithoutARunningClient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.stop(c.nodes[2:4]...)
+	rollBackFirst, rollBackSecond := c.snapshotDisk(c.nodes[0]), c.snapshotDisk(c.nodes[1])
+	c.putOnce("answer")
+	c.stop(c.nodes...)
+	rollBackFirst()
+	rollBackSecond()
+	c.start(c.nodes[:4]...)
+	client := c.newClient()
+	go func() { _, _ = client.SyncDirectory(t.Context()) }()
+	require.WaitUntil(t, testTimeout, "the node names the override", func() bool {
+		return strings.Contains(fmt.Sprint(c.nodes[0].CheckReady()), "--recover-without store-4")
+	})
 	c.expectUnavailable("answer")
 	c.start(c.nodes[4])
 	c.expectSaved("answer")

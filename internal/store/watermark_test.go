@@ -121,3 +121,35 @@ func TestWatcherReportsRollbackOfStoreAndCoordinators(t *testing.T) {
 		t.Errorf("%s has version %d, expected 1", kv.RestoreKey, version)
 	}
 }
+
+func TestReceiptReportsRollbackOfEveryWatermarkOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.hasWritePermissions = true
+	c.create()
+	withReceipts := func(use func(context.Context, *storeclient.Client, *storeclient.Receipts)) {
+		ctx, cancel := context.WithCancel(c.newContext(testTimeout))
+		defer cancel()
+		client := storeclient.New(ctx, c.newEndpoint(transport.RoleCoordinator, "client"), c.peers)
+		require.Value(client.SyncDirectory(ctx))
+		use(ctx, client, require.Value(client.OpenReceipts(ctx)))
+	}
+	var rollBack func()
+	var receipt []byte
+	withReceipts(func(ctx context.Context, client *storeclient.Client, receipts *storeclient.Receipts) {
+		rollBack = c.snapshotDisks(c.nodes...)
+		c.put(client, "answer/lost")
+		receipt = receipts.IssueReceipt(nil)
+		require.Equal(t, len(receipts.IssueReceipt(receipt)), 0)
+		require.Equal(t, require.Value(receipts.VerifyReceipt(ctx, receipt)), false)
+	})
+	rollBack()
+	c.start(c.nodes...)
+	withReceipts(func(ctx context.Context, _ *storeclient.Client, receipts *storeclient.Receipts) {
+		_, err := receipts.VerifyReceipt(ctx, append([]byte{receipt[0] ^ 1}, receipt[1:]...))
+		require.ErrorContains(t, err, "not from this store")
+		require.Equal(t, require.Value(receipts.VerifyReceipt(ctx, receipt)), true)
+		require.Equal(t, require.Value(receipts.VerifyReceipt(ctx, receipt)), false)
+	})
+	require.Equal(t, c.readRestoreVersion(), 1)
+}

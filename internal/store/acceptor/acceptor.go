@@ -49,8 +49,10 @@ type Options struct {
 	Name string
 	// Members is what an empty disk assumes until it has heard from a peer with data.
 	Members []string
-	// AbsentMembers are the nodes that a cold start does not wait for, by an operator's decision.
-	AbsentMembers []string
+	// AbsentMembers are the members or ConfiguredNodes that a cold start does not wait for, by an operator's decision.
+	AbsentMembers, ConfiguredNodes []string
+	// AwaitsClients makes a cold start that no client confirms wait for EndWait, so that the running clients can report first.
+	AwaitsClients bool
 	// NewSessionID returns a random number other than zero.
 	NewSessionID func() uint64
 	// GetMaxRestoreID, which may be nil, returns a bound on the argument of every MarkRestored so far.
@@ -87,8 +89,12 @@ type Acceptor struct {
 	hasAllMarks bool
 	// confirmedWrites holds the argument of each client's latest SetConfirmedWrite.
 	confirmedWrites map[string]protocol.Entry
-	headerCache     *cache.Cache[protocol.Key, storedHeader]
-	chunkCache      *cache.Cache[protocol.Hash, struct{}]
+	// latestChosen is protocol.Reply.LatestChosen. It is never modified in place.
+	latestChosen []byte
+	// openedRestoreVersion is the version of kv.RestoreKey at Open.
+	openedRestoreVersion uint64
+	headerCache          *cache.Cache[protocol.Key, storedHeader]
+	chunkCache           *cache.Cache[protocol.Hash, struct{}]
 	// baseCache holds stored bases by family key.
 	baseCache   *cache.Cache[protocol.Key, *base]
 	deltaBuffer []byte
@@ -123,6 +129,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 		baseCache:   cache.New[protocol.Key, *base](1 + options.Limits.CacheEntryCount/32),
 	}
 	a.loadDirectory()
+	a.openedRestoreVersion = a.directory.restoreVersion
 	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, nodeCount)
 	a.startRecovery()
 	return a, nil
@@ -272,7 +279,7 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 		a.addPromise(key, header, ballot)
 		return &protocol.Reply{Status: protocol.StatusOK, Header: header.Header}, header
 	case header.isReplacedBy(key, ballot):
-		if !a.storeRecord(key, header, protocol.Header{Ballot: ballot, IsVote: true}, &request.Value) {
+		if !a.replaceRecord(key, header, protocol.Header{Ballot: ballot, IsVote: true}, &request.Value) {
 			return &protocol.Reply{Status: protocol.StatusMissingChunks}, storedHeader{}
 		}
 		header = a.getHeader(key)
@@ -303,7 +310,7 @@ func (a *Acceptor) Learn(entries []protocol.Entry, mayWrite WritePermission) {
 		if header.logIndex == 0 || header.IsChosen || header.Ballot != entry.Ballot {
 			continue
 		}
-		header.IsChosen = true
+		header.IsChosen, a.latestChosen = true, protocol.AppendEntry(nil, entry)
 		writes = append(writes, a.setHeader(entry.Key, header))
 		if header.isFinal(entry.Key) {
 			delete(a.promises, entry.Key)

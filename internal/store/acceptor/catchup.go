@@ -29,6 +29,8 @@ type PullRequest struct {
 	// HasVoted is set if the sender has ever recovered on its disk. RestoreVersion is its version of kv.RestoreKey.
 	HasVoted       bool
 	RestoreVersion uint64
+	// IsBackup is set if the sender has not recovered since `store restore`.
+	IsBackup bool `cbor:",omitempty"`
 
 	peerIndex int
 	outdated  chan struct{}
@@ -94,7 +96,7 @@ func (a *Acceptor) NewPullRequest(peerName string) *PullRequest {
 		Version: protocol.Version, MinVersion: protocol.MinVersion,
 		Membership: a.metadata.Membership, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex], HeldLogs: a.listHeldLogs(),
 		SenderIndex: a.selfIndex, History: a.getHistory(), Claim: a.getClaim(), IsDamaged: a.refill.damage != nil,
-		HasVoted: a.metadata.HighWaterMark.Incarnation != 0, RestoreVersion: a.directory.restoreVersion,
+		HasVoted: a.metadata.HighWaterMark.Incarnation != 0, RestoreVersion: a.directory.restoreVersion, IsBackup: a.metadata.RestoreID != 0,
 		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex, damageReportCount: a.refill.damageReportCounts[peerIndex],
 	}
 }
@@ -110,9 +112,7 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 		return nil, 0, fmt.Errorf("pull has the sender index %d and the vector %v in a store of nodes %v", request.SenderIndex, request.Vector, members)
 	}
 	reply = a.admitPull(request)
-	if reply.IsForeign {
-		return reply, 0, nil
-	} else if !reply.Membership.Equal(request.Membership) {
+	if reply.IsForeign || !reply.Membership.Equal(request.Membership) {
 		return reply, a.writeCount.Load(), nil
 	}
 	if request.IsSummary {
@@ -122,16 +122,8 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 		return reply, a.writeCount.Load(), nil
 	}
 	cursor := &reply.Cursor
-	entryCount, isAtHead := 0, true
-	a.storage.Scan(encodeIndexKey(prefixLog, cursor.Next), []byte{prefixLog + 1}, func(key, entry []byte) bool {
-		isAtHead = entryCount < a.options.Limits.PageEntryCount
-		if isAtHead {
-			reply.Entries = append(reply.Entries, entry...)
-			cursor.Next = binary.BigEndian.Uint64(key[1:]) + 1
-			entryCount++
-		}
-		return isAtHead
-	})
+	var isAtHead bool
+	reply.Entries, cursor.Next, isAtHead = a.readLog(cursor.Next, a.options.Limits.PageEntryCount)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	cursor.Head = a.nextLogIndex
@@ -139,6 +131,21 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 		cursor.Head, cursor.Complete = cursor.Next, cursor.Next
 	}
 	return reply, a.writeCount.Load(), nil
+}
+
+// readLog returns a list of at most maxEntryCount log entries from firstIndex on, and the index after them. It needs no lock.
+func (a *Acceptor) readLog(firstIndex uint64, maxEntryCount int) (entries []byte, nextIndex uint64, isAtHead bool) {
+	entryCount := 0
+	nextIndex, isAtHead = firstIndex, true
+	a.storage.Scan(encodeIndexKey(prefixLog, firstIndex), []byte{prefixLog + 1}, func(key, entry []byte) bool {
+		isAtHead = entryCount < maxEntryCount
+		if isAtHead {
+			entries, nextIndex = append(entries, entry...), binary.BigEndian.Uint64(key[1:])+1
+			entryCount++
+		}
+		return isAtHead
+	})
+	return entries, nextIndex, isAtHead
 }
 
 // admitPull returns the reply to request, without its entries.
@@ -150,6 +157,10 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 		a.recordDamageReport(request.SenderIndex)
 	}
 	if !canMerge(request.History, a.getHistory()) {
+		// Otherwise a cold start has merged another disk of that node or reported its loss, or a peer has checked the sender's marks.
+		if isFromMember && a.isSilentSincePresumption(request.SenderIndex, request.History.HighWaterMarks) {
+			a.reportAbandonedMember(request.Membership.Members[request.SenderIndex], request)
+		}
 		return a.newForeignReply()
 	}
 	if a.hasHistory() && len(request.History.Generations) > 0 {

@@ -2,6 +2,7 @@ package acceptor
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"tolvera.example/oncopool/internal/store/kv"
@@ -77,7 +78,9 @@ func (a *Acceptor) handlePublish(entries []protocol.DirectoryEntry, mayWrite Wri
 // publish stores entry, which is newer than the node's. The caller holds the mutex.
 func (a *Acceptor) publish(entry protocol.DirectoryEntry) {
 	key := protocol.NewKey(protocol.SpaceDirectory, entry.Name)
-	a.storeRecord(key, a.getHeader(key), protocol.Header{Ballot: protocol.Ballot{Round: entry.Version}}, &protocol.Value{Body: entry.Data})
+	// Two histories can hold one version with different data. The checksum orders those, so that the copies of the logs keep the same one everywhere.
+	ballot := protocol.Ballot{Round: entry.Version, ProposerID: uint64(crc32.ChecksumIEEE(entry.Data))}
+	a.storeRecord(key, a.getHeader(key), protocol.Header{Ballot: ballot}, &protocol.Value{Body: entry.Data})
 }
 
 // listDirectory returns the entries that a client at position lacks. The caller holds the mutex.
@@ -85,7 +88,7 @@ func (a *Acceptor) listDirectory(position protocol.Position) *protocol.Reply {
 	if position.SessionID != a.sessionID {
 		position = protocol.Position{SessionID: a.sessionID}
 	}
-	reply := &protocol.Reply{Status: protocol.StatusOK, Position: position}
+	reply := &protocol.Reply{Status: protocol.StatusOK, Position: position, LatestChosen: a.latestChosen}
 	firstIndex, _ := a.directory.search(position.Index)
 	byteCount := 0
 	for _, record := range a.directory.records[firstIndex:] {

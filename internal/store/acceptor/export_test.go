@@ -19,6 +19,7 @@ func (a *Acceptor) Clone(storage Storage) *Acceptor {
 	}
 	clone.writeCount.Store(a.writeCount.Load())
 	clone.recovery.peers, clone.recovery.pullsOutdated = slices.Clone(a.recovery.peers), make(chan struct{})
+	clone.recovery.reports, clone.openedRestoreVersion = maps.Clone(a.recovery.reports), a.openedRestoreVersion
 	clone.metadata.Cursors, clone.metadata.SeenHighWaterMarks = slices.Clone(a.metadata.Cursors), slices.Clone(a.metadata.SeenHighWaterMarks)
 	return clone
 }
@@ -34,3 +35,35 @@ func (a *Acceptor) ClaimAllMarks() { a.hasAllMarks = true }
 
 // ClaimInterruption makes a restarted node take its disk for its memory.
 func (a *Acceptor) ClaimInterruption() { a.recovery.isInterrupted = !a.recovery.isComplete }
+
+// IsFinal reports whether the node holds the chosen value of key.
+func (a *Acceptor) IsFinal(key protocol.Key) bool { return a.loadHeader(key).isFinal(key) }
+
+// DropPresumptions makes the node forget which disks its recoveries took for current.
+func (a *Acceptor) DropPresumptions() { a.metadata.Presumptions = nil }
+
+// ListRecords returns the value of each record on storage, with its chunks. That of a fence is nil.
+func ListRecords(storage Storage) map[protocol.Key]*protocol.Value {
+	reader, records := &Acceptor{storage: storage}, map[protocol.Key]*protocol.Value{}
+	storage.Scan([]byte{PrefixHeader}, []byte{PrefixHeader + 1}, func(storageKey, _ []byte) bool {
+		key := protocol.Key(storageKey[1:])
+		if space := key.Space(); space == protocol.SpaceChunk || space == protocol.SpaceFamily {
+			return true
+		}
+		header, content := reader.loadRecord(key)
+		if records[key] = nil; header.hasValue() || key.Space() != protocol.SpaceValue {
+			records[key] = reader.decodeContent(key, content)
+		}
+		return true
+	})
+	return records
+}
+
+// GetRestoreVersion returns the node's version of kv.RestoreKey.
+func (a *Acceptor) GetRestoreVersion() uint64 { return a.directory.restoreVersion }
+
+// HasVoted reports whether the node called name has ever recovered on storage.
+func HasVoted(storage Storage, name string) bool {
+	state, err := loadMetadata(storage, name, nil)
+	return err == nil && state.HighWaterMark.Incarnation != 0
+}

@@ -89,6 +89,11 @@ func canMerge(earlier, later History) bool {
 	return index >= 0 && (index == len(later.Generations)-1 || later.Generations[index+1].includes(earlier))
 }
 
+// isSameStore reports whether a disk with generations shares one with the node's. The caller holds the mutex.
+func (a *Acceptor) isSameStore(generations []Generation) bool {
+	return slices.ContainsFunc(generations, func(other Generation) bool { return slices.ContainsFunc(a.metadata.Generations, other.isSame) })
+}
+
 // getHistory returns the history of the node's disk. The caller holds the mutex.
 func (a *Acceptor) getHistory() History {
 	return History{

@@ -19,6 +19,12 @@ func (s *script) snapshotMemory(index int) (resume func()) {
 
 // endWait lets the timeout of node pass, unless the node would then recover on a basis above maxBasis.
 func endWait(node *acceptor.Acceptor, maxBasis collection.Basis) {
+	// This client was cut off before every write, so it confirms any disks.
+	require.Value(0, node.SetClientReport("uninformed", protocol.ClientReport{IsContinuous: true}))
+	endTimeout(node, maxBasis)
+}
+
+func endTimeout(node *acceptor.Acceptor, maxBasis collection.Basis) {
 	if wait, isWaiting := node.GetWait(); isWaiting && wait.Basis <= maxBasis {
 		node.EndWait(wait)
 	}

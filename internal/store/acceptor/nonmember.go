@@ -4,8 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/store/collection"
 )
 
 // A non-member is a configured store node that a node's membership does not list. If the node's disk is from
@@ -18,6 +17,8 @@ var ErrMayNotCopy = errors.New("a node that is neither a member nor a candidate 
 type ColdStartScope struct {
 	// AwaitsNonMembers holds a cold start back, so that a non-member can tell the node of later members.
 	AwaitsNonMembers bool
+	// SilentNonMembers did not reply to the latest call.
+	SilentNonMembers []string
 	// UnlistedMembers are no longer configured. A node from a backup does not wait for them, since they were replaced after it.
 	UnlistedMembers []string
 }
@@ -32,6 +33,15 @@ func (a *Acceptor) SetColdStartScope(scope ColdStartScope) {
 // isAbsent reports whether a cold start may end without the member called name. The caller holds the mutex.
 func (a *Acceptor) isAbsent(name string) bool {
 	return slices.Contains(a.options.AbsentMembers, name) || a.metadata.RestoreID != 0 && slices.Contains(a.coldStartScope.UnlistedMembers, name)
+}
+
+// listAwaitedNonMembers returns the silent non-members that may hold the only copy of later writes. The caller holds the mutex.
+func (a *Acceptor) listAwaitedNonMembers(sources []collection.Source) []string {
+	if a.isShownCurrent(sources) {
+		return nil
+	}
+	excluded := slices.Concat(a.metadata.Members, a.metadata.Retired, a.options.AbsentMembers)
+	return slices.DeleteFunc(slices.Clone(a.coldStartScope.SilentNonMembers), func(name string) bool { return slices.Contains(excluded, name) })
 }
 
 // DescribeMembership returns the argument of another node's MergeNonMemberReply, and the write count that must be durable first.
@@ -73,14 +83,11 @@ func (a *Acceptor) HandleNonMemberPull(senderName string, request *PullRequest) 
 	return a.newMembershipReply(), a.writeCount.Load(), nil
 }
 
-// reportAbandonedMember raises kv.RestoreKey if the sender of request has voted in this store under members that the store
-// has forgotten. A version above the sender's has reported that loss already. The caller holds the mutex.
+// reportAbandonedMember raises kv.RestoreKey if the sender of request has voted in a history of this store that the
+// members do not continue. A version above the sender's has reported that loss already. The caller holds the mutex.
 func (a *Acceptor) reportAbandonedMember(senderName string, request *PullRequest) {
-	isSameStore := slices.ContainsFunc(request.History.Generations, func(other Generation) bool {
-		return slices.ContainsFunc(a.metadata.Generations, other.isSame)
-	})
-	if a.recovery.isComplete && isSameStore && request.HasVoted && request.SenderIndex >= 0 &&
-		!slices.Contains(a.metadata.Retired, senderName) && a.directory.restoreVersion <= request.RestoreVersion {
-		a.publish(protocol.DirectoryEntry{Name: kv.RestoreKey, Version: request.RestoreVersion + 1})
+	if a.recovery.isComplete && a.isSameStore(request.History.Generations) && !request.IsBackup && request.HasVoted && request.SenderIndex >= 0 &&
+		!slices.Contains(a.metadata.Retired, senderName) && !a.isLossReported() && a.directory.restoreVersion <= request.RestoreVersion {
+		a.publishLoss(request.RestoreVersion+1, request.History.HighWaterMarks)
 	}
 }

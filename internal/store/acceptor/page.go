@@ -114,7 +114,7 @@ func (a *Acceptor) isMissing(entry protocol.Entry) bool {
 	if !isCached {
 		header = a.loadHeader(entry.Key)
 	}
-	return header.isReplacedBy(entry.Key, entry.Ballot)
+	return header.isBelow(entry.Ballot)
 }
 
 // NewFetchRequest returns the request for the missing records after the first skippedCount, or nil if there are none.
@@ -167,7 +167,7 @@ func (a *Acceptor) copyRecord(key protocol.Key, record FetchedRecord) error {
 	defer a.mutex.Unlock()
 	// A chunk precedes its first use in the log, so it can be missing only
 	// for a record that was written after the page was read.
-	if previous := a.loadHeader(key); previous.isReplacedBy(key, header.Ballot) && !a.storeRecord(key, previous, header, &value) {
+	if previous := a.loadHeader(key); previous.isBelow(header.Ballot) && !a.replaceRecord(key, previous, header, &value) {
 		return ErrPageOutdated
 	}
 	return nil

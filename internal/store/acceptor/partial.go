@@ -110,6 +110,6 @@ func (p *Page) FinishSummary(summary KeySummary) {
 		partial.mayLackMarks = partial.mayLackMarks || p.reply.Status.MayLackMarks
 		a.hasAllMarks = hasQuorum && !partial.mayLackMarks
 	} else if hasQuorum {
-		a.claimIncarnation()
+		a.claimIncarnation(1)
 	}
 }

@@ -1,16 +1,18 @@
 package acceptor
 
 import (
-	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/store/collection"
-	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/store/protocol"
 )
 
 // A collection that ends without a silent node presumes that enough of the others are current. This file limits that
-// presumption: it needs a timeout, any client can refute it beforehand, and the silent node can refute it when it returns.
+// presumption: it needs a timeout and a process that has kept its memory, or else the operator's decision. Any client
+// can refute it beforehand, and the silent node can refute it when it returns.
+
+// presumedIncarnationStep separates the incarnations of a presumed disk from those that it may have lost with a rollback.
+// The silent node's high-water marks of the lost sessions thus stay below the later ones, however often the node restarts.
+const presumedIncarnationStep = 1 << 10
 
 // Wait is a session whose collection would end if it stopped waiting for the silent nodes.
 type Wait struct {
@@ -18,7 +20,7 @@ type Wait struct {
 	Basis     collection.Basis
 }
 
-// Presumption is a disk that a recovery on collection.BasisSpareDisk took for current.
+// Presumption is a disk that a recovery without a silent node took for current.
 type Presumption struct {
 	// SessionID and HighWaterMark are from the status of the disk's node.
 	SessionID     uint64
@@ -27,6 +29,10 @@ type Presumption struct {
 	Incarnation uint64
 	// RestoreVersion is that of kv.RestoreKey at the end of the recovery.
 	RestoreVersion uint64
+	// HasNoSpare is set if the recovery needed every disk that it presumed. Otherwise one of them may be rolled back.
+	HasNoSpare bool `cbor:",omitempty"`
+	// Earliest is nil, or an earlier presumption of the member. The disk of a later one has grown, which would hide its rollback.
+	Earliest *Presumption `cbor:",omitempty"`
 }
 
 // GetWait returns the argument of EndWait that would advance the recovery, and false if there is none.
@@ -49,36 +55,60 @@ func (a *Acceptor) EndWait(wait Wait) {
 	}
 }
 
-// SetConfirmedWrite records the latest write that the client called clientName has seen confirmed.
-// Until the node holds that write, its recovery waits for the silent nodes.
-func (a *Acceptor) SetConfirmedWrite(clientName string, write protocol.Entry) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.confirmedWrites[clientName] = write
-}
-
-// findRefutingClient returns the first client whose confirmed write the node lacks, or "". The caller holds the mutex.
-func (a *Acceptor) findRefutingClient() (clientName string) {
-	for _, clientName := range slices.Sorted(maps.Keys(a.confirmedWrites)) {
-		if write := a.confirmedWrites[clientName]; a.loadHeader(write.Key).isReplacedBy(write.Key, write.Ballot) {
-			return clientName
+// countSources returns the number of sources in minState or a higher one.
+func countSources(sources []collection.Source, minState collection.State) (count int) {
+	for _, source := range sources {
+		if source.State >= minState {
+			count++
 		}
 	}
-	return ""
+	return count
 }
 
-// getMaxBasis returns the highest Basis on which the current collection may end. The caller holds the mutex.
-func (a *Acceptor) getMaxBasis() collection.Basis {
+// isShownCurrent reports whether a quorum of nodes or a client has kept its memory and agrees with the disks, or the store is new.
+// The caller holds the mutex.
+func (a *Acceptor) isShownCurrent(sources []collection.Source) bool {
+	hasRestoredPeer := slices.ContainsFunc(a.recovery.peers, func(peer peerState) bool { return peer.status.RestoreID != 0 })
+	isNew := (a.metadata.IsFounding || !a.hasHistory()) && a.metadata.RestoreID == 0 && !hasRestoredPeer
+	return isNew || countSources(sources, collection.StateInterrupted) >= a.getQuorumSize() || a.isConfirmedByClient()
+}
+
+// getMaxBasis returns the highest Basis on which the collection of sources may end. The caller holds the mutex.
+func (a *Acceptor) getMaxBasis(sources []collection.Source) collection.Basis {
+	maxBasis := min(a.recovery.maxBasis, collection.BasisMemory)
+	if a.isShownCurrent(sources) {
+		maxBasis = max(a.recovery.maxBasis, collection.BasisAllDisks)
+	}
 	switch {
-	case a.coldStartScope.AwaitsNonMembers:
+	case a.coldStartScope.AwaitsNonMembers || len(a.listAwaitedNonMembers(sources)) > 0:
 		return collection.BasisVoters
 	case a.recovery.refutingClient != "":
-		return collection.BasisAllDisks
+		return min(maxBasis, collection.BasisAllDisks)
 	case a.refill.foreignPeers != 0:
 		// Only the operator knows whether the foreign disk or the restarted ones are from the wrong history.
-		return min(a.recovery.maxBasis, collection.BasisMemory)
+		return min(maxBasis, collection.BasisMemory)
 	}
-	return a.recovery.maxBasis
+	return maxBasis
+}
+
+// isPresuming reports whether a collection of sources that ends on basis takes restarted disks for current without a silent node.
+func isPresuming(sources []collection.Source, basis collection.Basis) bool {
+	return basis == collection.BasisSpareDisk || basis == collection.BasisAllDisks && countSources(sources, collection.StateEmpty) < len(sources)
+}
+
+// isPresumed reports whether a peer's recovery has taken the disk of this session for current. The caller holds the mutex.
+func (a *Acceptor) isPresumed() bool {
+	return a.selfIndex < len(a.metadata.Presumptions) && a.metadata.Presumptions[a.selfIndex].SessionID == a.sessionID
+}
+
+// isSilentSincePresumption reports whether the store serves on presumed disks without the member at index,
+// whose highWaterMarks show no contact with those. The caller holds the mutex.
+func (a *Acceptor) isSilentSincePresumption(index int, highWaterMarks []HighWaterMark) bool {
+	presumptions := a.metadata.Presumptions
+	hasContact := slices.ContainsFunc(highWaterMarks, func(listed HighWaterMark) bool {
+		return listed.SessionID != 0 && slices.ContainsFunc(presumptions, func(presumed Presumption) bool { return presumed.SessionID == listed.SessionID })
+	})
+	return index < len(presumptions) && presumptions[index].SessionID == 0 && !hasContact
 }
 
 // recordPresumptions notes which disks the ending collection takes for current. The caller holds the mutex, and saves the metadata.
@@ -90,37 +120,83 @@ func (a *Acceptor) recordPresumptions(sources []collection.Source) {
 			presumptions[index] = Presumption{
 				SessionID: status.SessionID, HighWaterMark: status.HighWaterMark,
 				Incarnation: a.metadata.Vector[index], RestoreVersion: a.directory.restoreVersion,
+				HasNoSpare: countSources(sources, collection.StateRestarted) <= a.getQuorumSize(),
 			}
 		}
 	}
 	a.mergePresumptions(presumptions)
 }
 
-// mergePresumptions keeps the later Presumption of each member. The caller holds the mutex, and saves the metadata.
+// extendPresumptions raises each Presumption to the incarnation that its session has claimed since. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) extendPresumptions() {
+	extended := slices.Clone(a.metadata.Presumptions)
+	for index, grant := range a.metadata.Grants[:min(len(extended), len(a.metadata.Grants))] {
+		if grant.SessionID == extended[index].SessionID {
+			extended[index].Incarnation = max(extended[index].Incarnation, grant.Incarnation)
+		}
+	}
+	a.metadata.Presumptions = extended
+}
+
+// listPresumed returns p, unless it is zero, and its Earliest.
+func (p Presumption) listPresumed() (presumed []Presumption) {
+	for next := &p; next != nil && next.SessionID != 0; next = next.Earliest {
+		presumed = append(presumed, *next)
+		presumed[len(presumed)-1].Earliest = nil
+	}
+	return presumed
+}
+
+// merge returns the later of two presumptions about one member, with the lowest disk that either has presumed since the same restore.
+func (p Presumption) merge(other Presumption) Presumption {
+	merged := p
+	if other.Incarnation >= p.Incarnation {
+		merged = other
+	}
+	lowest := merged
+	for _, presumed := range slices.Concat(p.listPresumed(), other.listPresumed()) {
+		isLower := presumed.HighWaterMark.isBelow(lowest.HighWaterMark) || presumed.HighWaterMark == lowest.HighWaterMark && presumed.Incarnation > lowest.Incarnation
+		if isLower && presumed.RestoreVersion == merged.RestoreVersion {
+			lowest, merged.Earliest = presumed, &presumed
+		}
+	}
+	return merged
+}
+
+// mergePresumptions adds others to the node's. The caller holds the mutex, and saves the metadata.
 func (a *Acceptor) mergePresumptions(others []Presumption) {
 	merged := resize(a.metadata.Presumptions, max(len(a.metadata.Presumptions), len(others)), Presumption{})
 	for index, other := range others {
-		if other.Incarnation >= merged[index].Incarnation {
-			merged[index] = other
-		}
+		merged[index] = merged[index].merge(other)
 	}
 	a.metadata.Presumptions = merged
 }
 
-// checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex show that more than one of the
-// presumed disks was rolled back. The store may then have served without a confirmed write. The caller holds the mutex.
+// isRefutedBy reports whether listed is from a session before the presumed one, and above its disk.
+func (p Presumption) isRefutedBy(listed HighWaterMark) bool {
+	return listed.Incarnation <= p.Incarnation && listed.SessionID != p.SessionID && p.HighWaterMark.isBelow(listed)
+}
+
+// checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex show that too many of the
+// presumed disks were rolled back. The store may then have served without a confirmed write. The caller holds the mutex.
 func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMark) {
-	presumptions, rolledBackCount := a.metadata.Presumptions, 0
-	for index, presumption := range presumptions[:min(len(presumptions), len(highWaterMarks))] {
-		listed := highWaterMarks[index]
-		isUnreported := presumption.SessionID != 0 && presumption.RestoreVersion == a.directory.restoreVersion
-		isFromEarlierSession := listed.Incarnation <= presumption.Incarnation && listed.SessionID != presumption.SessionID
+	presumptions, rolledBackCount, spareCount := a.metadata.Presumptions, 0, 1
+	for index, latest := range presumptions[:min(len(presumptions), len(highWaterMarks))] {
 		// A peer's own high-water mark in a request can include writes that were never durable.
-		if isUnreported && isFromEarlierSession && index != peerIndex && presumption.HighWaterMark.isBelow(listed) {
-			rolledBackCount++
+		if index == peerIndex || latest.RestoreVersion != a.directory.restoreVersion {
+			continue
+		}
+		for _, presumed := range latest.listPresumed() {
+			if presumed.isRefutedBy(highWaterMarks[index]) {
+				rolledBackCount++
+				if presumed.HasNoSpare {
+					spareCount = 0
+				}
+				break
+			}
 		}
 	}
-	if rolledBackCount > 1 {
-		a.publish(protocol.DirectoryEntry{Name: kv.RestoreKey, Version: a.directory.restoreVersion + 1})
+	if rolledBackCount > spareCount && !a.isLossReported() {
+		a.publishLoss(a.directory.restoreVersion+1, highWaterMarks)
 	}
 }

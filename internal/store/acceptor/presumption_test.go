@@ -1,11 +1,13 @@
 package acceptor_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -134,4 +136,91 @@ func expectMarksUntilReturn(t *testing.T, s *script) {
 	require.Equal(t, countMarkReports(), 4)
 	s.recoverAll()
 	require.Equal(t, countMarkReports(), 0)
+}
+
+func (s *script) sendReport(report protocol.ClientReport, nodes ...int) {
+	for _, index := range nodes {
+		require.Value(0, s.nodes[index].SetClientReport("coordinator", report))
+	}
+}
+
+// recoverWithReport is recoverAmong with a client that sends report.
+func (s *script) recoverWithReport(report protocol.ClientReport, nodes ...int) (isRecovered bool) {
+	for range 10 {
+		for _, index := range nodes {
+			s.pull(index, nodes...)
+			s.sendReport(report, index)
+			endTimeout(s.nodes[index], collection.BasisSpareDisk)
+		}
+	}
+	return s.nodes[nodes[0]].IsRecovered()
+}
+
+func TestRestartedDisksNeedAContinuousClient(t *testing.T) {
+	s := newScript(100)
+	present := s.applyFaults("rrrr-")
+	require.Equal(t, s.recoverWithReport(protocol.ClientReport{}, present...), false)
+	require.ErrorContains(t, s.nodes[0].CheckRecovered(), "start [e], also with an empty data_dir, or give the others `store run --recover-without e`")
+
+	// A report says nothing about a disk that starts after it.
+	s.sendReport(protocol.ClientReport{IsContinuous: true}, 0)
+	s.start(1, s.disks[1])
+	for range 5 {
+		s.pull(0, present...)
+	}
+	require.Equal(t, s.nodes[0].IsRecovered(), false)
+	require.Equal(t, s.recoverWithReport(protocol.ClientReport{IsContinuous: true}, present...), true)
+}
+
+func TestColdStartReportsAMissedWriteOnce(t *testing.T) {
+	s := newScript(100)
+	oldDisks := s.snapshotDisks()
+	lost := protocol.ClientReport{ConfirmedWrites: protocol.AppendEntry(nil, protocol.Entry{Key: "vanswer"})}
+	for index, disk := range oldDisks {
+		s.start(index, disk)
+	}
+	require.Equal(t, s.recoverWithReport(lost, 0, 1, 2, 3, 4), true)
+	s.expectLossReport(t, true)
+
+	// The write is now from before the reported loss, and delays no recovery.
+	present := s.applyFaults("rrrr-")
+	s.sendReport(protocol.ClientReport{ConfirmedWrites: protocol.AppendEntry(nil, protocol.Entry{Key: "vlost"})}, present...)
+	for range 10 {
+		for _, index := range present {
+			s.pull(index, present...)
+			require.NoError(t, s.nodes[index].SetClientReport("current", protocol.ClientReport{RestoreVersion: 1, IsContinuous: true}))
+			endTimeout(s.nodes[index], collection.BasisSpareDisk)
+		}
+	}
+	require.NoError(t, s.nodes[0].CheckRecovered())
+	require.Equal(t, s.getRestoreVersion(0), 1)
+}
+
+func TestRestartsDoNotHideARollbackFromTheReturningNode(t *testing.T) {
+	s, present := newScript(100), []int{0, 1, 2, 3}
+	restartInTurn := func(nodes ...int) {
+		for _, index := range slices.Repeat(present, 2) {
+			s.start(index, s.disks[index])
+			s.recoverAmong(nodes...)
+		}
+	}
+	oldDisks := s.snapshotDisks()
+	restartInTurn(0, 1, 2, 3, 4)
+	for _, index := range present {
+		s.start(index, oldDisks[index])
+	}
+	s.recoverAmong(present...)
+	restartInTurn(present...)
+	s.start(4, s.disks[4])
+	s.recoverAll()
+	s.expectLossReport(t, true)
+}
+
+// A client that was cut off before the write gives the same report as one that saw the store stop at that instant.
+func TestFaultModelCutOffClientConfirmsOldDisks(t *testing.T) {
+	s := newScript(100)
+	require.Equal(t, s.recoverWithReport(protocol.ClientReport{IsContinuous: true}, s.applyFaults("oo-rr")...), true)
+	require.Equal(t, s.holds(0, "answer"), false)
+	s.recoverAll()
+	require.Equal(t, s.holds(0, "answer"), true)
 }

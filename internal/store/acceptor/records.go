@@ -43,10 +43,18 @@ func (h storedHeader) encodeContentKey() []byte {
 	return encodeIndexKey(prefixContent, h.logIndex)
 }
 
+// isBelow reports whether there is no record, or one below ballot.
+func (h storedHeader) isBelow(ballot protocol.Ballot) bool {
+	return h.logIndex == 0 || h.Ballot.IsBelow(ballot)
+}
+
 // isReplacedBy reports whether a record of key at ballot is newer than this one.
 func (h storedHeader) isReplacedBy(key protocol.Key, ballot protocol.Ballot) bool {
-	return h.logIndex == 0 || !h.isFinal(key) && h.Ballot.IsBelow(ballot)
+	return h.isBelow(ballot) && !h.isFinal(key)
 }
+
+// hasValue reports whether there is a record, and it is neither a fence nor a mark.
+func (h storedHeader) hasValue() bool { return h.logIndex != 0 && !h.Ballot.IsFence() }
 
 // isFinal reports whether the record is the chosen value of a write-once key.
 func (h storedHeader) isFinal(key protocol.Key) bool {

@@ -3,7 +3,9 @@ package acceptor
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -11,6 +13,9 @@ import (
 
 // ErrTooFewDisks reports a cold start in which a saved value may be on none of the disks.
 var ErrTooFewDisks = errors.New("cannot recover")
+
+// ErrDisksUnconfirmed reports a recovery that waits for a silent node, because nothing shows that the other disks are current.
+var ErrDisksUnconfirmed = errors.New("cannot tell whether the disks are current")
 
 // PeerStatus is what a node reports about itself with each page of its log.
 type PeerStatus struct {
@@ -50,14 +55,20 @@ func (s PeerStatus) getState(seen HighWaterMark) collection.State {
 type recovery struct {
 	// incarnation is 0 until the first collection ends.
 	incarnation uint64
-	isComplete  bool
-	partial     partialRecovery
+	// previousIncarnation is the one that the first collection found.
+	previousIncarnation uint64
+	isComplete          bool
+	partial             partialRecovery
 	// isInterrupted is set from Interrupt until the recovery ends or a peer proves a rollback.
 	isInterrupted bool
-	// maxBasis is collection.BasisAllDisks until EndWait raises it.
+	// maxBasis is raised by EndWait.
 	maxBasis collection.Basis
-	// refutingClient is the result of findRefutingClient at the latest page that could have led to a presumption.
+	// refutingClient is the result of findRefutingClient at the latest page that could have ended a collection without a voting quorum.
 	refutingClient string
+	// reports holds the latest report of each client. seenReports is a copy from when isConfirming was set, so the pages follow its writes.
+	reports, seenReports map[string]clientReport
+	// peerSessionIDs holds the session of each peer's latest page at the head of its log.
+	peerSessionIDs [protocol.MaxNodeCount]uint64
 	// pullsOutdated is closed and replaced whenever the pages requested so far stop counting.
 	pullsOutdated chan struct{}
 	// isConfirming is set while the peers are asked a second time.
@@ -95,7 +106,10 @@ func (r *recovery) restartCollection() {
 
 // startRecovery stops voting, and starts a session and its first collection. The caller holds the mutex.
 func (a *Acceptor) startRecovery() {
-	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers, maxBasis: collection.BasisAllDisks}
+	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers, reports: map[string]clientReport{}}
+	if !a.options.AwaitsClients {
+		a.recovery.maxBasis = collection.BasisAllDisks
+	}
 	a.recovery.restartCollection()
 	a.freezeHighWaterMark()
 	a.sessionID = a.options.NewSessionID()
@@ -106,13 +120,17 @@ func (a *Acceptor) startRecovery() {
 }
 
 func checkAbsentMembers(options Options, members []string) error {
+	absentCount := 0
 	for _, name := range options.AbsentMembers {
-		if name == options.Name || !slices.Contains(members, name) {
+		if slices.Contains(members, name) {
+			absentCount++
+		}
+		if name == options.Name || !slices.Contains(slices.Concat(members, options.ConfiguredNodes), name) {
 			return fmt.Errorf("absent node %q is not another of the store nodes %v", name, members)
 		}
 	}
-	if limit := len(members) - protocol.GetQuorumSize(len(members)); len(options.AbsentMembers) > limit {
-		return fmt.Errorf("%d absent nodes leave no quorum: at most %d of %d can be absent", len(options.AbsentMembers), limit, len(members))
+	if limit := len(members) - protocol.GetQuorumSize(len(members)); absentCount > limit {
+		return fmt.Errorf("%d absent nodes leave no quorum: at most %d of %d can be absent", absentCount, limit, len(members))
 	}
 	return nil
 }
@@ -150,6 +168,7 @@ func (a *Acceptor) listSources() []collection.Source {
 // collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
 func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []Collection) {
 	r := &a.recovery
+	r.observePeerSession(peerIndex, status.SessionID)
 	if r.isConfirming && r.peers[peerIndex].status != status {
 		// A peer that restarted or recovered may have had other data between the two pages. A new peer has sent only one.
 		r.invalidatePulls()
@@ -163,42 +182,44 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []C
 	sources := a.listSources()
 	basis, confirmedBasis := collection.FindBasis(sources), collection.FindConfirmedBasis(sources)
 	r.refutingClient = ""
-	if basis.IsPresumption() || confirmedBasis.IsPresumption() {
+	if !r.isComplete && basis != collection.BasisVoters && basis != collection.BasisNone {
 		r.refutingClient = a.findRefutingClient()
 	}
-	switch maxBasis := a.getMaxBasis(); {
+	switch maxBasis := a.getMaxBasis(sources); {
 	case r.isComplete && collection.HasAllMarks(sources, collection.BasisAllDisks):
 		a.hasAllMarks, a.metadata.Presumptions = true, nil
 	case !r.isComplete && confirmedBasis <= maxBasis:
 		a.finishCollection(sources, confirmedBasis)
 	case !r.isConfirming && (r.isComplete || basis <= maxBasis):
 		r.invalidatePulls()
-		r.isConfirming, r.seenHighWaterMarks = true, a.listHighWaterMarks()
+		r.isConfirming, r.seenHighWaterMarks, r.seenReports = true, a.listHighWaterMarks(), maps.Clone(r.reports)
 	}
 }
 
 // claimIncarnation ends the first collection, and starts the second.
-func (a *Acceptor) claimIncarnation() {
-	vector := a.metadata.Vector.Increment(a.selfIndex)
-	a.recovery.incarnation = vector[a.selfIndex]
+func (a *Acceptor) claimIncarnation(step uint64) {
+	vector := slices.Clone(a.metadata.Vector)
+	vector[a.selfIndex] += step
+	a.recovery.previousIncarnation, a.recovery.incarnation = a.metadata.Vector[a.selfIndex], vector[a.selfIndex]
 	a.mergeVector(vector)
 }
 
 func (a *Acceptor) finishCollection(sources []collection.Source, basis collection.Basis) {
 	if a.recovery.incarnation == 0 {
-		a.claimIncarnation()
+		step := uint64(1)
+		if isPresuming(sources, basis) || a.isPresumed() {
+			step = presumedIncarnationStep
+		}
+		a.claimIncarnation(step)
 		return
 	}
-	if basis == collection.BasisAllDisks {
-		isLossPossible := a.publishPossibleLoss()
-		// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
-		if len(a.options.AbsentMembers) == 0 || isLossPossible || len(a.metadata.Generations) == 0 {
-			a.beginGeneration()
-		}
-	}
-	if basis == collection.BasisSpareDisk {
+	// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
+	if basis == collection.BasisAllDisks && (a.publishPossibleLoss() || !isPresuming(sources, basis) || !a.hasHistory()) {
+		a.beginGeneration()
+	} else if isPresuming(sources, basis) {
 		a.recordPresumptions(sources)
 	}
+	a.extendPresumptions()
 	a.hasAllMarks = collection.HasAllMarks(sources, basis)
 	if a.hasAllMarks {
 		a.metadata.Presumptions = nil
@@ -246,11 +267,17 @@ func (a *Acceptor) describeWait() error {
 	basis := collection.FindBasis(sources)
 	isSilent := func(index int) bool { return sources[index].State == collection.StateSilent }
 	awaitedPeers := a.listMembers(func(index int) bool { return isSilent(index) && !sources[index].IsExcluded })
+	awaitedNonMembers := a.listAwaitedNonMembers(sources)
 	foreignPeers := a.listMembers(a.refill.foreignPeers.Contains)
 	awaitsOnlyForeignPeers := !slices.ContainsFunc(awaitedPeers, func(name string) bool { return !slices.Contains(foreignPeers, name) })
 	switch {
 	case len(awaitedPeers) == 0 && a.coldStartScope.AwaitsNonMembers:
 		return errors.New("recovering: asks the configured nodes that are not members whether the members have changed")
+	case len(awaitedPeers) == 0 && basis == collection.BasisAllDisks && len(awaitedNonMembers) > 0:
+		return fmt.Errorf("%w: the disks may be from before nodes %v became members; start those, also with an empty data_dir, or %s",
+			ErrDisksUnconfirmed, awaitedNonMembers, describeOverride(awaitedNonMembers))
+	case len(awaitedPeers) == 0 && basis == collection.BasisAllDisks:
+		return errors.New("recovering: compares the disks with the latest writes that the coordinators and the authority know")
 	case len(awaitedPeers) == 0 && basis == collection.BasisNone:
 		emptyNodes := a.listMembers(func(index int) bool { return sources[index].State == collection.StateEmpty })
 		return fmt.Errorf("%w: nodes %v are empty and %v are absent, but %d nodes must hold data: start every node that still has its disk; "+
@@ -258,18 +285,25 @@ func (a *Acceptor) describeWait() error {
 			ErrTooFewDisks, emptyNodes, a.listMembers(isSilent), quorumSize)
 	case len(foreignPeers) > 0 && awaitsOnlyForeignPeers:
 		return fmt.Errorf("cannot recover with nodes %v: %w; stop the nodes that got a wrong backup or that a restore left out, "+
-			"rename their data_dir and start them empty; delete nothing, because the other disks hold the only copy of the latest answers",
+			"rename their data_dir/registers to registers.abandoned-0, and start them; delete nothing, because a disk can hold the only copy of answers",
 			foreignPeers, ErrForeignHistory)
 	case a.recovery.partial.isServing:
 		return fmt.Errorf("recovering: votes on new and copied keys, and still counts as a lost disk; waits for the logs of %v", awaitedPeers)
 	case a.recovery.refutingClient != "":
 		return fmt.Errorf("recovering: the reachable disks lack a write that %s saw confirmed, so some of them are rolled back; waits for %v",
 			a.recovery.refutingClient, awaitedPeers)
+	case basis == collection.BasisSpareDisk && a.recovery.maxBasis >= basis && !a.isShownCurrent(sources):
+		return fmt.Errorf("%w: no coordinator and no authority that has run since before the outage confirms them; start %v, also with an empty data_dir, or %s",
+			ErrDisksUnconfirmed, awaitedPeers, describeOverride(awaitedPeers))
 	}
 	intactNodes := a.listMembers(func(index int) bool { return sources[index].State >= collection.StateRestarted })
 	runningNodes := a.listMembers(func(index int) bool { return sources[index].State >= collection.StateInterrupted })
-	return fmt.Errorf("recovering: needs %d nodes that vote or have not restarted (has %v), %d intact disks (has %v), or all nodes; waits for %v",
+	return fmt.Errorf("recovering: needs %d nodes that vote or have not restarted (has %v), %d intact disks (has %v) and a running client, or all nodes; waits for %v",
 		quorumSize, runningNodes, quorumSize+1, intactNodes, awaitedPeers)
+}
+
+func describeOverride(absentNodes []string) string {
+	return "give the others `store run --recover-without " + strings.Join(absentNodes, ",") + "` if none of their disks is an old copy"
 }
 
 // IsRecovering reports whether the node is a member that has yet to recover.

@@ -70,7 +70,7 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	isForeignCandidate := a.selfIndex < 0 && r.foreignPeers.Len() >= a.getQuorumSize()
 	if r.decision == nil && (hasSources && r.sources&r.undamagedPeers != 0 || isForeignCandidate) {
 		cause := r.damage
-		if cause == nil {
+		if cause == nil || r.foreignPeers.Len() >= a.getQuorumSize() {
 			cause = ErrForeignHistory
 		}
 		r.decision = fmt.Errorf("%w: %w", ErrRefillRequired, cause)

@@ -84,12 +84,22 @@ func (a *Acceptor) publishPossibleLoss() (isPublished bool) {
 		// A founding disk that had voted would count as rolled back.
 		version = a.getPublishedVersion(kv.RestoreKey) + 1
 	}
+	version = max(version, a.getReportedLossVersion())
 	if version <= a.getPublishedVersion(kv.RestoreKey) {
 		return false
 	}
-	a.publish(protocol.DirectoryEntry{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenHighWaterMarks)})
+	a.publishLoss(version, a.recovery.seenHighWaterMarks)
 	return true
 }
+
+// publishLoss raises kv.RestoreKey to version, for the rollbacks that highWaterMarks show. The caller holds the mutex.
+func (a *Acceptor) publishLoss(version uint64, highWaterMarks []HighWaterMark) {
+	a.publish(protocol.DirectoryEntry{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(highWaterMarks)})
+}
+
+// isLossReported reports whether kv.RestoreKey has been raised during this run. A rollback restarts its nodes,
+// so that version covers each sign of another history that the run finds. The caller holds the mutex.
+func (a *Acceptor) isLossReported() bool { return a.directory.restoreVersion > a.openedRestoreVersion }
 
 // isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.
 func (a *Acceptor) isRollbackUnreported(nodeIndex int) bool {

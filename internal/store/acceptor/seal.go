@@ -28,7 +28,7 @@ func (a *Acceptor) applySeal(sources []collection.Source) {
 	}
 	previousIncarnation := a.metadata.Vector[a.selfIndex]
 	if a.recovery.incarnation != 0 {
-		previousIncarnation = a.recovery.incarnation - 1
+		previousIncarnation = a.recovery.previousIncarnation
 	}
 	a.metadata.Seal.Apply(sources, a.selfIndex, previousIncarnation)
 }

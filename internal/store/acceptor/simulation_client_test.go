@@ -26,6 +26,8 @@ type client struct {
 	versions   map[string]uint64
 	finalReads []protocol.Key
 	isFinished bool
+	// isStopped ends the client's process.
+	isStopped bool
 }
 
 func newClient(s *simulation, index int) *client {
@@ -58,6 +60,9 @@ func (c *client) call(nodeIndex int, request protocol.Request, onReply func(*pro
 }
 
 func (c *client) startOperation() {
+	if c.isStopped {
+		return
+	}
 	options := proposer.Options{ID: c.random.Uint64() | 1, Vector: c.vector, SourceIndex: c.random.IntN(len(c.nodes))}
 	if !c.isFaulty() {
 		c.isFinished = len(c.finalReads) == 0
@@ -68,7 +73,7 @@ func (c *client) startOperation() {
 		}
 		return
 	}
-	newestIndex := c.now / ticksPerValueKey
+	newestIndex := (c.now - c.keyTimeOffset) / ticksPerValueKey
 	valueKey := protocol.NewKey(protocol.SpaceValue, fmt.Sprint("answer-", pick(c.simulation, newestIndex, newestIndex, c.random.Int64N(newestIndex+1))))
 	registerKey := protocol.NewKey(protocol.SpaceRegister, pick(c.simulation, registerNames...))
 	data := fmt.Sprint(c.eventCount, "/", c.index)
@@ -85,6 +90,9 @@ func (c *client) startOperation() {
 		value := &protocol.Value{Body: []byte(data), Chunks: [][]byte{{}, pick(c.simulation, similarChunks...)}}
 		for _, chunk := range value.Chunks {
 			value.Hashes = append(value.Hashes, protocol.HashChunk(chunk))
+		}
+		if c.hasIndexNames {
+			value.IndexNames = []string{formatIndexName(value)}
 		}
 		o := c.runProposal(proposer.NewWrite(valueKey.Name(), options), input{key: valueKey, data: formatValue(value)})
 		c.schedule(c.random.Int64N(60), func() { o.execute(o.proposal.Propose(value, c.vector)) })
@@ -125,7 +133,7 @@ func (c *client) syncDirectory() {
 				case proposer.RoundContinues:
 					broadcast()
 				case proposer.RoundComplete:
-					if c.mirror.HasLoss() && c.defect == noDefect {
+					if c.mirror.HasLoss() && c.defect == noDefect && c.fork == nil {
 						c.failure = fmt.Errorf("client %d reported a loss of directory entries", c.index)
 					}
 					c.recordReturn(historyIndex, &proposer.Result{Register: c.mirror.GetDirectory().Registers[registerNames[1]]})
@@ -183,8 +191,11 @@ func (o *operation) scheduleRetry(delay int64) {
 }
 
 func (o *operation) execute(step proposer.Step) {
-	if o.isEnded {
+	if o.isStopped || o.isEnded && (o.defect != writesAfterDeadline || step.Result != nil) {
 		return
+	}
+	if step.Chosen != nil && o.fork != nil {
+		o.fork.latestChosen = *step.Chosen
 	}
 	if step.Chosen != nil && o.isAbsenceDue && !o.abandonsAccepts {
 		o.startDueAbsence(pick(o.simulation, o.nodes...))
@@ -202,11 +213,14 @@ func (o *operation) execute(step proposer.Step) {
 	case step.Result != nil && o.onResult != nil:
 		o.isEnded = true
 		o.onResult()
+	case step.Result != nil && step.Result.Err != nil && o.fork != nil:
+		o.end() // Two histories can leave a register's list of writers incomplete.
 	case step.Result != nil:
 		if step.Result.Err != nil {
 			panic(step.Result.Err)
 		}
 		o.checkEarlierAccepts()
+		o.checkIndexEntry(step.Result.Value)
 		o.recordReturn(o.historyIndex, step.Result)
 		o.versions[o.input.key.Name()] = step.Result.Register.Version
 		o.end()

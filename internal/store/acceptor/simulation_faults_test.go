@@ -130,6 +130,9 @@ func (p *puller) handlePageRefusal(err error) {
 	// A foreign page carries no membership, so only its sender may know of the replacement.
 	isReplaced := slices.Contains(slices.Concat(p.run.GetMembership().Retired, p.pulledRun.GetMembership().Retired), p.members[p.index])
 	switch {
+	case isRefillRequired && p.fork != nil:
+		p.abandonedDisk = p.disk
+		p.startOnEmptyDisk()
 	case isRefillRequired && !isReplaced && !p.nodes[p.index].countsAsLost():
 		p.failure = fmt.Errorf("node %d gave up an intact disk under the memberships %v: %w", p.index, p.memberships, err)
 	case isRefillRequired, p.hasLostDisk && !p.isFaulty() && errors.Is(p.run.CheckRecovered(), acceptor.ErrForeignHistory):

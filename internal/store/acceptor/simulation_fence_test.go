@@ -100,3 +100,7 @@ func TestEmptyNodeLearnsTheMembersFromANonMember(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestWriteAfterItsDeadlineOutbidsAFence(t *testing.T) {
+	expectSafetyViolation(t, func(seed uint64) error { return runWithFences(seed, writesAfterDeadline) })
+}

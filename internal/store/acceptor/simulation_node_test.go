@@ -33,6 +33,9 @@ type node struct {
 	syncLimit, pullLimit int64
 	unreadableKey        []byte
 	foreignBackup        [][]acceptor.Write
+	// absentMembers is acceptor.Options.AbsentMembers. abandonedDisk has yet to be salvaged.
+	absentMembers []string
+	abandonedDisk *acceptortest.Disk
 	// clone is a second process of the node. It is retired when the faults end.
 	clone     *node
 	isRetired bool
@@ -72,7 +75,7 @@ func (n *node) start() {
 	}
 	options := acceptor.Options{Name: n.members[n.index], Members: n.assumedMembers, NewSessionID: newSessionID, Limits: n.limits}
 	options.Limits.UnmarkedKeyCount = n.limits.PromiseCount / 2
-	options.StoresMarks = n.hasFences && n.defect != omitsMarks
+	options.StoresMarks, options.AbsentMembers = n.hasFences && n.defect != omitsMarks, n.absentMembers
 	if gapError != nil && n.defect != opensWithGap || !completesWithoutCorruption(func() { n.acceptor = require.Value(acceptor.Open(storage, options)) }) {
 		n.startOnEmptyDisk()
 		return
@@ -172,6 +175,9 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			})
 		}
 		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply)))
+		if n.defect == dropsIndexNames && parsed.Value != nil {
+			parsed.Value.IndexNames = nil
+		}
 		respond := func() {
 			n.send(n.index, from, func() { onReply(parsed) })
 			hasVoted := reply.Status == protocol.StatusOK && request.Operation == protocol.OperationAccept
@@ -250,6 +256,9 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 		if p.defect == mergesForeignHistory {
 			request.History.Generations = nil
 		}
+		if p.fork != nil {
+			p.applyForkDefectToPull(request)
+		}
 		reply, writeCount, err := p.peer.acceptor.HandlePull(request)
 		if err != nil {
 			panic(err)
@@ -258,6 +267,9 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 			reply.History.Generations = nil
 		} else if p.defect == sharesIncarnation && !reply.IsForeign {
 			reply.Grants[p.index] = request.Claim
+		}
+		if p.fork != nil {
+			p.applyForkDefectToPage(reply)
 		}
 		pulledRun := p.peer.acceptor
 		return func() {

@@ -50,6 +50,14 @@ const (
 	omitsMarks
 	trustsBareMajority
 	claimsAllMarks
+	writesAfterDeadline
+	dropsIndexNames
+	presumesCurrentDisks
+	keepsBothValues
+	keepsBothVersions
+	discardsAbandonedDisk
+	ignoresAbandonedMember
+	trustsOperator
 )
 
 func TestMain(m *testing.M) {
@@ -176,7 +184,13 @@ type simulation struct {
 	// limitsRollbacks allows one rolled-back disk at a time, as collection.BasisSpareDisk assumes.
 	limitsRollbacks bool
 	// sealsDisks adds clean stops, and rollbacks to the end of an earlier run.
-	sealsDisks      bool
+	sealsDisks bool
+	// hasIndexNames gives each write an index name.
+	hasIndexNames bool
+	// fork is nil unless any number of disks goes back at once.
+	fork *fork
+	// keyTimeOffset makes the clients use the write-once keys of an earlier time again.
+	keyTimeOffset   int64
 	lossProbability float64
 	maxLostCount    int
 	faultInterval   int64
@@ -226,8 +240,11 @@ func (s *simulation) send(from, to int, deliver func()) {
 	if s.isAbsent(from) || s.isAbsent(to) {
 		return
 	}
+	if s.fork != nil {
+		deliver = s.fork.guardMessage(deliver)
+	}
 	limit := int64(10)
-	if s.isFaulty() {
+	if s.isFaulty() && !s.isQuiet() {
 		limit = s.delayLimits[from][to]
 		if limit == 0 || s.random.Float64() < s.lossProbability {
 			return
@@ -239,7 +256,8 @@ func (s *simulation) send(from, to int, deliver func()) {
 	s.schedule(1+s.random.Int64N(limit), deliver)
 }
 
-func (s *simulation) run() error {
+// runEvents ends with a failure, or once the store has recovered after the faults.
+func (s *simulation) runEvents() {
 	for _, n := range s.nodes {
 		n.start()
 	}
@@ -252,11 +270,15 @@ func (s *simulation) run() error {
 		next := heap.Pop(&s.events).(event)
 		// A search for a defect needs only safety violations, so it leaves a stalled schedule sooner.
 		s.now = next.time
-		if s.now > maxDuration || s.defect != noDefect && s.now > 3*faultDuration {
+		if s.now > maxDuration || s.defect != noDefect && s.fork == nil && s.now > 3*faultDuration {
 			s.failure = s.describeStall()
 		}
 		next.run()
 	}
+}
+
+func (s *simulation) run() error {
+	s.runEvents()
 	if err := errors.Join(s.checkLinearizable(), s.checkFences()); err != nil {
 		return err
 	}
@@ -280,6 +302,9 @@ func (s *simulation) describeStall() error {
 }
 
 func (s *simulation) isFinished() bool {
+	if s.fork != nil {
+		return s.fork.isFinished
+	}
 	for _, c := range s.clients {
 		if !c.isFinished {
 			return false
@@ -331,7 +356,9 @@ func (s *simulation) injectFault() {
 		victims = append(victims, pick(s, s.nodes...))
 	}
 	for _, n := range victims {
-		n.crash()
+		if !s.isQuiet() {
+			n.crash()
+		}
 	}
 	s.schedule(1+s.random.Int64N(s.faultInterval), s.injectFault)
 }
@@ -339,7 +366,7 @@ func (s *simulation) injectFault() {
 // crashAfterReply sometimes crashes a node whose vote or promise is still in flight.
 func (s *simulation) crashAfterReply(victim *node) {
 	isAnyRecovering := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.acceptor == nil || n.acceptor.IsRecovering() })
-	if s.isFaulty() && !isAnyRecovering && s.random.IntN(15) == 0 {
+	if s.isFaulty() && !s.isQuiet() && !isAnyRecovering && s.random.IntN(15) == 0 {
 		s.schedule(0, victim.crash)
 	}
 }

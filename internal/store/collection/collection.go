@@ -55,14 +55,12 @@ const (
 	BasisAllDisks
 	// BasisMemory is a quorum of voting or interrupted nodes. It assumes that none has resumed from a memory snapshot.
 	BasisMemory
-	// BasisSpareDisk is one node more than a quorum, none of them empty or outdated. It assumes that at most one is rolled back.
+	// BasisSpareDisk is one node more than a quorum, none of them empty or outdated. It assumes that at most one is rolled back,
+	// so its caller also needs a running client that finds the latest writes on those disks.
 	BasisSpareDisk
 	// BasisNone is too few sources.
 	BasisNone
 )
-
-// IsPresumption reports whether b ends a collection without a silent node that may hold the only copy of a write.
-func (b Basis) IsPresumption() bool { return b == BasisMemory || b == BasisSpareDisk }
 
 // FindBasis returns the lowest Basis of sources, which has one element for each member, confirmed or not.
 func FindBasis(sources []Source) Basis {

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -29,9 +30,10 @@ func NewRegisterVersion(version uint64, data []byte) RegisterVersion {
 	return RegisterVersion{version, crc32.ChecksumIEEE(data)}
 }
 
-// Covers reports whether v is the state other or a later one.
-func (v RegisterVersion) Covers(other RegisterVersion) bool {
-	return v.Version > other.Version || v == other
+// Covers reports whether v is the state other of the entry called name, or a later one.
+// Several nodes can raise kv.RestoreKey to one version, each with its own data.
+func (v RegisterVersion) Covers(name string, other RegisterVersion) bool {
+	return v.Version > other.Version || v.Version == other.Version && (v.Checksum == other.Checksum || name == kv.RestoreKey)
 }
 
 // getIndexIn returns the log index from which the session sessionID answers a request at position.
@@ -53,7 +55,7 @@ func (v *nodeView) extend(start protocol.Position, reply *protocol.Reply) {
 	}
 	v.position.Index = max(v.position.Index, reply.Position.Index)
 	for _, entry := range reply.Directory {
-		if entry.Version > v.entries[entry.Name].Version {
+		if entry.Version >= v.entries[entry.Name].Version {
 			v.entries[entry.Name] = NewRegisterVersion(entry.Version, entry.Data)
 		}
 	}
@@ -80,7 +82,7 @@ func (r *Round) detectLoss() {
 	}
 	for name, register := range r.confirmed.Registers {
 		confirmed := NewRegisterVersion(register.Version, register.Data)
-		m.hasLoss = m.hasLoss || !slices.ContainsFunc(quorum, func(view *nodeView) bool { return view.entries[name].Covers(confirmed) })
+		m.hasLoss = m.hasLoss || !slices.ContainsFunc(quorum, func(view *nodeView) bool { return view.entries[name].Covers(name, confirmed) })
 	}
 	if r.confirmed == m.snapshot {
 		for _, view := range quorum {

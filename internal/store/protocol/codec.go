@@ -272,7 +272,7 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	if reply.Status == StatusStaleVector {
 		buffer = varint.AppendBytes(buffer, wire.Marshal(reply.Membership))
 	}
-	var fields extensions
+	fields := extensions{latestChosen: reply.LatestChosen}
 	if reply.Value != nil {
 		buffer, fields.indexNames = AppendValue(buffer, reply.Value), reply.Value.IndexNames
 	}
@@ -297,6 +297,7 @@ func ParseReply(data []byte) (*Reply, error) {
 	}
 	reply.Directory, reply.AcceptRate = d.readDirectory(), d.ReadUint()
 	fields := d.readExtensions()
+	reply.LatestChosen = fields.latestChosen
 	if reply.Value != nil {
 		reply.Value.IndexNames = fields.indexNames
 	}

@@ -7,6 +7,7 @@
 //   - A fencing read also gets a majority's votes for a fence, so that no abandoned write of the key can complete later.
 //     It needs none if a majority holds neither a promise nor a record. A node stores a mark for a promise that it discards.
 //     A node that may have lost a promise without a mark reports a mark for every key, until it has copied every peer's log.
+//   - A client starts no request after its deadline, by the clock. A value's index names travel with it until it is chosen.
 //   - A second writer of a key preempts nobody until it has its value. A preempted writer polls twice for the other's
 //     value, then uses a higher ballot, and backs off after further conflicts.
 //   - A confirmation of the roster takes one round trip, which concurrent queries share, or two while an entry is being written.
@@ -30,7 +31,8 @@
 //  7. A name keeps its index in the vector, and the vector's length sets the majority. A new member first copies the data
 //     without voting. It then recovers as in step 2, which ends the earlier majorities.
 //  8. After a timeout, four of five disks suffice if each seems intact in two replies. One of them may be rolled back, since
-//     the other three are a majority. Package collection has the rule and its model.
+//     the other three are a majority. Package collection has the rule and its model. A client that has
+//     polled the store without a pause must also find its own and the nodes' latest writes on them (ClientReport).
 //  9. A node of a bare majority seals its disk when it stops. Its next run counts that disk if the same peers know of no later incarnation.
 //
 // # Detection of a rollback
@@ -40,13 +42,16 @@
 // nor is one from `store init` in a network that has had a store. A running coordinator reads its latest write again after each
 // new connection, and compares the directory with its mirror. It raises that entry if the write or a version is gone.
 // A starting coordinator does the same with what its previous run wrote to disk. The authority does so with a register that it writes every second.
-// The other coordinators then serve the old state for about 2 s more.
+// A cold start raises it before it serves if a client reports a write that the disks lack. Sites return receipts for the coordinators' writes,
+// which only a client of the store can create. After a later report, the other coordinators serve the old state for about 2 s more.
 //
 // Each cold start begins a generation. Nodes exchange nothing with a disk from another store, or with one that holds
-// writes that a later generation began without.
+// writes that a later generation began without. The node of such a disk refills, and then adds the write-once values that the store lacks.
+// Within a generation, conflict.go in package acceptor decides between the values of two histories.
 //
 // A disk can be from before a change of the members. So a cold start first asks the configured nodes that it does not list, and adopts
-// their members. If one returns only afterwards, the members raise directory/restore, and it gives up its disk. A disk without
+// their members. It ends without one only if a client confirms the disks or the operator says so.
+// If that one returns afterwards, the members raise directory/restore, and it refills. A disk without
 // records follows its peers' members, and passes them to nobody.
 //
 // # Memory snapshots

@@ -237,6 +237,8 @@ type Reply struct {
 	Directory   []DirectoryEntry
 	Position    Position
 	IsTruncated bool
+	// LatestChosen is empty, or the encoded Entry that the node last learned to be chosen.
+	LatestChosen []byte
 
 	// AcceptRate is the node's load: the accepts of write-once values per second, as their prepares predict them.
 	AcceptRate uint64

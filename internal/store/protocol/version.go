@@ -25,25 +25,35 @@ func CheckVersions(minVersion, maxVersion uint64) error {
 	return nil
 }
 
-// indexNameTag is the extension field of each of Value.IndexNames.
-const indexNameTag = 2
+// The tags of the extension fields: each of Value.IndexNames, and Reply.LatestChosen.
+const (
+	indexNameTag    = 2
+	latestChosenTag = 3
+)
 
 // extensions holds the fields that follow the fixed ones of a Request or Reply. Each is a numeric tag and a byte string.
 type extensions struct {
-	indexNames []string
+	indexNames   []string
+	latestChosen []byte
 }
 
 func appendExtensions(buffer []byte, fields extensions) []byte {
 	for _, indexName := range fields.indexNames {
 		buffer = varint.AppendBytes(append(buffer, indexNameTag), indexName)
 	}
+	if len(fields.latestChosen) > 0 {
+		buffer = varint.AppendBytes(append(buffer, latestChosenTag), fields.latestChosen)
+	}
 	return buffer
 }
 
 func (d *decoder) readExtensions() (fields extensions) {
 	for d.Len() > 0 {
-		if tag, data := d.ReadUint(), d.ReadBytes(); tag == indexNameTag {
+		switch tag, data := d.ReadUint(), d.ReadBytes(); tag {
+		case indexNameTag:
 			fields.indexNames = append(fields.indexNames, string(data))
+		case latestChosenTag:
+			fields.latestChosen = data
 		}
 	}
 	return fields

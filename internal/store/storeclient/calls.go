@@ -2,10 +2,12 @@ package storeclient
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -67,6 +69,7 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 	defer c.bufferPool.Put(buffer)
 	*buffer = protocol.AppendRequest((*buffer)[:0], request)
 	c.unansweredSince[nodeIndex].CompareAndSwap(0, int64(time.Since(c.createdAt)))
+	isDirectoryRead := request.Operation == protocol.OperationSyncDirectory
 	pending, err := conn.StartCall(protocol.KindRequest, *buffer, func(payload []byte, err error) {
 		c.unansweredSince[nodeIndex].Store(0)
 		var reply *protocol.Reply
@@ -78,6 +81,9 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 		}
 		if err != nil {
 			c.failures[nodeIndex].Store(new(err))
+			if isDirectoryRead && errors.Is(err, errRecovering) {
+				_ = conn.Send(protocol.KindClientReport, wire.Marshal(c.reporter.newReport())) // The next round repeats it.
+			}
 			reply = &protocol.Reply{Status: protocol.StatusUnavailable}
 		} else {
 			c.failures[nodeIndex].Store(nil)

@@ -42,10 +42,9 @@ type Client struct {
 	// unverifiedWatermark is that of the previous run, until the store has been compared with it.
 	unverifiedWatermark atomic.Pointer[watermark]
 	latestDirectory     atomic.Pointer[kv.DirectoryRead]
-	// latestChosen is the latest write of this run or the previous one that a quorum has confirmed, or nil.
-	latestChosen atomic.Pointer[protocol.Entry]
 
 	chosen      chosenQueue
+	reporter    reporter
 	losses      lossMonitor
 	heldChunks  *chunkIndex
 	bases       baseCache
@@ -94,10 +93,6 @@ func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
 	conn.SetUserTimeout(userTimeout)
 	c.guard.requestCheck()
-	// A recovering node that lacks this write waits for the silent nodes.
-	if latest := c.latestChosen.Load(); latest != nil {
-		_ = conn.Send(protocol.KindLearn, protocol.AppendEntry(nil, *latest))
-	}
 	return transport.Handler{}, nil
 }
 
@@ -168,7 +163,7 @@ func (c *Client) CompareAndSwap(ctx context.Context, key string, expectedVersion
 // SyncDirectory implements kv.Client.
 func (c *Client) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
 	if expected := c.unverifiedWatermark.Load(); expected != nil {
-		if err := c.verifyWatermark(ctx, expected); err != nil {
+		if _, err := c.verifyWatermark(ctx, expected); err != nil {
 			return nil, err
 		}
 		c.unverifiedWatermark.Store(nil)

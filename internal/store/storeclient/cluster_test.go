@@ -158,7 +158,10 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 				}
 			}
 		},
-		OnMessage: func(_ transport.Kind, payload []byte) error {
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			if kind != protocol.KindLearn {
+				return nil
+			}
 			entries, err := protocol.ParseEntries(payload)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -42,6 +43,9 @@ type sharedRound struct {
 	// retryDue is closed unavailableRoundInterval after isStalled is set.
 	retryDue  chan struct{}
 	isStalled bool
+	// startedAt and nodeWrites are for the client's reporter.
+	startedAt  time.Time
+	nodeWrites [protocol.MaxNodeCount][]byte
 }
 
 // sync joins rounds until one completes. After a stalled round it joins the next one, because the remaining
@@ -101,7 +105,7 @@ func (d *directorySync) joinRound() *sharedRound {
 // startRound sends the round's requests. The caller holds the mutex.
 func (d *directorySync) startRound(shared *sharedRound) {
 	d.nextStartAt = time.Now().Add(minRoundInterval + protocol.GetBatchInterval(d.client.acceptRate.Load()))
-	shared.round = d.mirror.NewRound(d.client.getVector())
+	shared.round, shared.startedAt = d.mirror.NewRound(d.client.getVector()), d.client.reporter.recordRoundStart()
 	// The callers start another round, and a late reply to this one still advances the mirror.
 	shared.timeout = time.AfterFunc(2*attemptTimeout, func() {
 		d.mutex.Lock()
@@ -129,6 +133,9 @@ func (d *directorySync) broadcast(shared *sharedRound) {
 }
 
 func (d *directorySync) receive(shared *sharedRound, operation protocol.Operation, nodeIndex int, reply *protocol.Reply) {
+	if len(reply.LatestChosen) > 0 {
+		shared.nodeWrites[nodeIndex] = bytes.Clone(reply.LatestChosen)
+	}
 	switch shared.round.Receive(operation, nodeIndex, reply) {
 	case proposer.RoundPending:
 		if !shared.isStalled && shared.round.IsStalled() {
@@ -138,6 +145,7 @@ func (d *directorySync) receive(shared *sharedRound, operation protocol.Operatio
 	case proposer.RoundContinues:
 		d.broadcast(shared)
 	case proposer.RoundComplete:
+		d.client.reporter.recordCompleteRound(shared.startedAt, d.mirror.GetDirectory().Registers[kv.RestoreKey].Version, &shared.nodeWrites)
 		shared.end(true)
 	case proposer.RoundFailed:
 		if reply.Status == protocol.StatusUnavailable {

@@ -29,7 +29,7 @@ type chosenQueue struct {
 
 // announceChosen queues entry for the nodes.
 func (c *Client) announceChosen(entry protocol.Entry) {
-	c.latestChosen.Store(&entry)
+	c.reporter.recordOwnWrite(entry)
 	queue := &c.chosen
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()

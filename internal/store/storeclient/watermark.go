@@ -24,7 +24,7 @@ const WatermarkFileName = "store-watermark.json"
 
 const (
 	watermarkFormatVersion = 1
-	// chosenFileSuffix names a file beside the watermark with the encoding of Client.latestChosen. It is separate, because
+	// chosenFileSuffix names a file beside the watermark with the result of reporter.encodeOwnWrite. It is separate, because
 	// each budget reservation through a relay changes it, and the watermark has a register for each site.
 	chosenFileSuffix = ".chosen"
 	// watermarkInterval is how far the file can lag. It also bounds the waits for the store and for the disk at the end.
@@ -79,9 +79,7 @@ func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile 
 	} else if file.previous = (watermark{}); !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("a rollback of the store since the last run can go unnoticed", "error", err)
 	}
-	if entries, err := protocol.ParseEntries(file.chosen.saved); err == nil && len(entries) > 0 {
-		c.announceChosen(entries[0])
-	}
+	c.reporter.loadOwnWrite(file.chosen.saved, file.previous.RestoreVersion)
 	c.guard.mutex.Lock()
 	defer c.guard.mutex.Unlock()
 	c.guard.witness.Key = cmp.Or(file.previous.Witness.Key, fmt.Sprintf("%s%x", witnessKeyPrefix, protocol.NewRandomID()))
@@ -89,10 +87,10 @@ func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile 
 }
 
 // save writes nothing if encoded, the result of encodeWatermark, is nil.
-func (f *watermarkFile) save(encoded []byte, latestChosen *protocol.Entry) {
-	f.main.save(encoded)
-	if encoded != nil && latestChosen != nil {
-		f.chosen.save(protocol.AppendEntry(nil, *latestChosen))
+func (f *watermarkFile) save(encoded, ownWrite []byte) {
+	if encoded != nil {
+		f.chosen.save(ownWrite)
+		f.main.save(encoded)
 	}
 }
 
@@ -131,7 +129,7 @@ func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
 				}
 				cancel()
 			}
-			file.save(c.guard.encodeWatermark(file), c.latestChosen.Load())
+			file.save(c.guard.encodeWatermark(file), c.reporter.encodeOwnWrite())
 		}
 	}()
 	return func() {
@@ -149,7 +147,7 @@ func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
 func (c *Client) WatchForRollback(ctx context.Context, path string, logger *slog.Logger) {
 	file := c.openWatermark(path, logger)
 	var latest []byte
-	defer func() { file.save(latest, c.latestChosen.Load()) }()
+	defer func() { file.save(latest, c.reporter.encodeOwnWrite()) }()
 	for ticks := time.Tick(watermarkInterval); ; {
 		roundContext, cancel := context.WithTimeout(ctx, watchTimeout)
 		_, err := c.SyncDirectory(roundContext)
@@ -177,23 +175,33 @@ func (g *rollbackGuard) getDirectory() *kv.Directory {
 	return g.directory
 }
 
-// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value and the witness in file.previous until there are later ones.
-func (g *rollbackGuard) encodeWatermark(file *watermarkFile) []byte {
-	previous := &file.previous
+// getWatermark returns what this run knows, without the registers. directory is nil before the first one and after a rollback.
+func (g *rollbackGuard) getWatermark() (current watermark, directory *kv.Directory) {
 	g.mutex.Lock()
 	directory, restoreVersion, key, value, hasWrite, err := g.directory, g.restoreVersion, g.latestKey, g.latestValue, g.hasWrite, g.err
 	currentWitness := g.witness
 	g.mutex.Unlock()
 	if directory == nil || err != nil {
-		return nil
+		return current, nil
 	}
-	current := watermark{Version: watermarkFormatVersion, RestoreVersion: restoreVersion, Registers: map[string]proposer.RegisterVersion{}, Witness: currentWitness}
-	if currentWitness.Version == 0 && previous.RestoreVersion == restoreVersion {
-		current.Witness.Version = previous.Witness.Version
-	}
+	current = watermark{Version: watermarkFormatVersion, RestoreVersion: restoreVersion, Registers: map[string]proposer.RegisterVersion{}, Witness: currentWitness}
 	if hasWrite {
 		current.LatestKey, current.LatestDigest = []byte(key), computeDigest(value)
-	} else if previous.RestoreVersion == restoreVersion {
+	}
+	return current, directory
+}
+
+// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value and the witness in file.previous until there are later ones.
+func (g *rollbackGuard) encodeWatermark(file *watermarkFile) []byte {
+	previous := &file.previous
+	current, directory := g.getWatermark()
+	if directory == nil {
+		return nil
+	}
+	if current.Witness.Version == 0 && previous.RestoreVersion == current.RestoreVersion {
+		current.Witness.Version = previous.Witness.Version
+	}
+	if current.LatestKey == nil && previous.RestoreVersion == current.RestoreVersion {
 		current.LatestKey, current.LatestDigest = previous.LatestKey, previous.LatestDigest
 	}
 	// There is a register for each site, and an idle client changes nothing.
@@ -210,28 +218,27 @@ func (g *rollbackGuard) encodeWatermark(file *watermarkFile) []byte {
 }
 
 // verifyWatermark raises kv.RestoreKey if the store has lost a part of expected and does not know it. Concurrent calls raise it once.
-func (c *Client) verifyWatermark(ctx context.Context, expected *watermark) error {
+func (c *Client) verifyWatermark(ctx context.Context, expected *watermark) (isLost bool, err error) {
 	directory, _, err := c.directory.sync(ctx)
 	if err != nil || directory.Registers[kv.RestoreKey].Version > expected.RestoreVersion {
-		return err
+		return false, err
 	}
-	isLost, err := c.isWitnessLost(ctx, expected.Witness)
-	if err != nil {
-		return err
+	if isLost, err = c.isWitnessLost(ctx, expected.Witness); err != nil {
+		return false, err
 	}
 	for name, version := range expected.Registers {
 		register := directory.Registers[name]
-		isLost = isLost || !proposer.NewRegisterVersion(register.Version, register.Data).Covers(version)
+		isLost = isLost || !proposer.NewRegisterVersion(register.Version, register.Data).Covers(name, version)
 	}
 	if !isLost && len(expected.LatestKey) > 0 {
 		saved, err := convertValue(c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, string(expected.LatestKey)), c.newOptions())))
 		if err != nil && !errors.Is(err, kv.ErrNotFound) {
-			return err
+			return false, err
 		}
 		isLost = err != nil || !bytes.Equal(computeDigest(saved), expected.LatestDigest)
 	}
 	if !isLost {
-		return nil
+		return false, nil
 	}
-	return c.run(ctx, proposer.NewPublish(kv.RestoreKey, expected.RestoreVersion+1, c.newOptions())).Err
+	return true, c.run(ctx, proposer.NewPublish(kv.RestoreKey, expected.RestoreVersion+1, c.newOptions())).Err
 }

@@ -46,10 +46,14 @@ func getRestoreSubcommand(name string) string { return "restore " + name + ".bac
 func (n *enrolledNetwork) readSiteStatuses() []client.SiteStatus {
 	n.T.Helper()
 	n.waitForStatus("store nodes")
+	return require.Value(n.getStatus()).Sites
+}
+
+func (n *enrolledNetwork) getStatus() (*client.NetworkStatus, error) {
 	token := strings.TrimSpace(string(require.Value(os.ReadFile(n.GetPath("api.token")))))
 	apiClient := require.Value(client.New(client.Options{URLs: []string{n.apiURL}, Token: token}))
 	defer apiClient.CloseIdleConnections()
-	return require.Value(apiClient.GetStatus(n.T.Context())).Sites
+	return apiClient.GetStatus(n.T.Context())
 }
 
 // requireRoster fails unless a new answer hears heardCount sites, and lists exactly the sites expectedUnheard as missing or refused.

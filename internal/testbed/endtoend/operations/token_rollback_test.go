@@ -1,10 +1,14 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"time"
 
+	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -29,4 +33,35 @@ func TestTokenCommandReportsRollbackBeforeItWrites(t *testing.T) {
 	n.Run("token resume --dir authority")
 	n.issueToken()
 	n.waitForStatus("store nodes")
+}
+
+// Nothing shows that a site has got a receipt, which takes a second. So a slow machine repeats the rollback with more time.
+func TestSitesReportRollbackOfEveryOtherDisk(t *testing.T) {
+	n := startPlainNetwork(t)
+	n.stopNodes("authority")
+	nodes := append([]string{enrolledCoordinator}, n.stores...)
+	n.stopNodes(nodes...)
+	for _, name := range nodes {
+		require.NoError(t, exec.Command("cp", "-a", n.GetPath(name+"/data"), n.GetPath(name+".snapshot")).Run())
+	}
+	n.startNodes(nodes...)
+	for delay := 2 * time.Second; delay < time.Minute; delay *= 3 {
+		n.requireRoster(len(n.sites))
+		time.Sleep(delay)
+		n.stopNodes(nodes...)
+		for _, name := range nodes {
+			require.NoError(t, os.RemoveAll(n.GetPath(name+"/data")))
+			require.NoError(t, exec.Command("cp", "-a", n.GetPath(name+".snapshot"), n.GetPath(name+"/data")).Run())
+		}
+		n.startNodes(nodes...)
+		if harness.PollUntil(n.isSuspended) {
+			return
+		}
+	}
+	t.Error("no rollback suspended the API")
+}
+
+func (n *enrolledNetwork) isSuspended() bool {
+	_, err := n.getStatus()
+	return strings.Contains(fmt.Sprint(err), "token resume")
 }
