@@ -84,11 +84,14 @@ func describeTumor(subject tumor) string {
 			description += "\n\n**" + label + "** " + escapeMarkdown(strings.Join(items, ", "))
 		}
 	}
+	addList("Not read, and can bar a therapy", subject.unreadItems)
 	addList("Context, not matched", listBiomarkerNames(subject.profile.Context))
 	addList("Details, not matched", subject.profile.Qualifiers)
 	addList("Prior therapies, not matched", subject.profile.PriorTherapies)
 	addList("Not sent, because it selects no therapy", append(listBiomarkerNames(subject.unsentBiomarkers), subject.unsentQualifiers...))
+	addList("Not counted as prior therapies", subject.omittedDrugs)
 	addList("Notes on the chart", subject.notes)
+	addList("Searches without a complete result, whose records can bar a therapy", subject.searchGaps)
 	return description
 }
 
@@ -133,14 +136,24 @@ func newFailureCard(webURL string, subject tumor, err error) card {
 	return withFormLink(newCard("The network gave no answer for "+subject.profile.String(), escapeMarkdown(cause), describeTumor(subject)), webURL, subject)
 }
 
-func newAnswerCard(webURL string, subject tumor, answer *client.Answer) card {
+func newAnswerCard(webURL string, subject tumor, result networkResult) card {
+	answer := result.answer
 	view := answertext.NewView(answer)
-	if subject.relaxed != "" {
-		view.Summary, view.Headline = "In a broader profile, "+view.Summary, "With "+subject.relaxed+", "+view.Headline
+	if result.relaxed != "" {
+		view.Summary, view.Headline = "In a broader profile, "+view.Summary, "With "+result.relaxed+", "+view.Headline
+	}
+	if result.isIncomplete {
+		view.Caveats = slices.Insert(view.Caveats, 0, "The consultation is incomplete: select the order again.")
+	}
+	if len(subject.unreadItems) > 0 {
+		view.Caveats = slices.Insert(view.Caveats, 0, "Check the chart: an unread item can bar a therapy.")
 	}
 	verdict := strings.Join(append([]string{view.Headline + "."}, view.Caveats...), " ")
 	paragraphs := []string{"**" + escapeMarkdown(verdict) + "**"}
 	addText := func(text string) { paragraphs = append(paragraphs, escapeMarkdown(text)) }
+	for _, note := range result.notes {
+		addText(note)
+	}
 	for _, reason := range view.Reasons {
 		addText(reason.Text)
 	}

@@ -3,16 +3,19 @@ package cdshooks
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
-	"time"
 
+	"tolvera.example/oncopool/client"
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestRegimenLevelReadsHistoryAndECOGFromTheChart(t *testing.T) {
-	formatDate := func(ageDayCount int) string { return time.Now().AddDate(0, 0, -ageDayCount).Format(time.DateOnly) }
 	for score, expected := range map[int]string{
 		1: "LUAD||||response|after=carboplatin|level=regimen [ecog 0-1]", 2: "LUAD||||response|ecog=2+|level=regimen []", 3: "LUAD||||response|ecog=2+|level=regimen [ecog 3+]",
 	} {
@@ -25,5 +28,31 @@ func TestRegimenLevelReadsHistoryAndECOGFromTheChart(t *testing.T) {
 		if key := fmt.Sprint(sent.Profile.Key(), " ", sent.Profile.Qualifiers); key != expected {
 			t.Errorf("ECOG %d gives the key %s, expected %s", score, key, expected)
 		}
+	}
+}
+
+func TestCardSaysThatABroaderQueryFailed(t *testing.T) {
+	exact, broader := profile.Profile{CancerType: "LUAD", TherapyLevel: profile.LevelRegimen}, profile.Profile{CancerType: "NSCLC", TherapyLevel: profile.LevelRegimen}
+	coordinator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var query struct {
+			QueryID string `json:"query_id"`
+		}
+		_ = json.NewDecoder(request.Body).Decode(&query) // A request without an id is the interpretation.
+		var document any = client.Answer{QueryID: query.QueryID, Profile: exact, Status: client.StatusInsufficientEvidence, Reasons: []string{"too_few_patients"}}
+		if query.QueryID == "" {
+			document = client.Interpretation{Profile: exact, Relaxations: []definition.Relaxation{{Name: "parent", Changes: []string{"NSCLC"}, Profile: broader}}}
+		} else if strings.Contains(query.QueryID, ":") {
+			writer.WriteHeader(http.StatusForbidden)
+			document = client.Problem{Status: http.StatusForbidden, Detail: "blocked"}
+		}
+		_ = json.NewEncoder(writer).Encode(document)
+	}))
+	defer coordinator.Close()
+	f := newFixture(t, func(options *Options) {
+		options.TherapyLevel, options.Client = profile.LevelRegimen, require.Value(client.New(client.Options{URLs: []string{coordinator.URL}, Token: "token"}))
+	})
+	result := f.getCards(outcomesPath, newCall("docetaxel", lungCancer))[0]
+	if !strings.Contains(result.Summary, "incomplete") || !strings.Contains(result.Detail, "The query with NSCLC has no answer yet") {
+		t.Errorf("got %+v, expected the failed query", result)
 	}
 }

@@ -27,3 +27,17 @@ func TestMappingFollowsEachValidDefinition(t *testing.T) {
 		}
 	})
 }
+
+func TestMappingFollowsItsFileAndIgnoresTheDatesOfAnExport(t *testing.T) {
+	mappingFile := filepath.Join(t.TempDir(), "mapping.toml")
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, os.WriteFile(mappingFile, []byte("version = 1\n"), 0o600))
+		getMapping := require.Value(FollowDefinition(t.Context(), mappingFile, (&config.Network{}).Definition, slog.New(slog.DiscardHandler)))
+		require.NoError(t, os.WriteFile(mappingFile, []byte("version = 1\n[dates]\nshifted = true\n[drugs]\nosi = 'osimertinib'\n"), 0o600))
+		time.Sleep(definitionPollInterval)
+		synctest.Wait()
+		if terms := getMapping(); len(terms.Drugs) != 1 || terms.Dates.AreShifted {
+			t.Errorf("got the drugs %v and the dates %+v, expected one drug and no shift", terms.Drugs, terms.Dates)
+		}
+	})
+}

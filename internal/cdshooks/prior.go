@@ -1,6 +1,9 @@
 package cdshooks
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,55 +18,201 @@ const (
 	cycleDayCount = 28
 	// maxPauseDayCount is the longest time after its last dose for which a new order continues a drug.
 	maxPauseDayCount = 90
+	// maxOrderDayCount is how long an open prescription lasts beside a later drug.
+	maxOrderDayCount = 365
+	// earlyRelapseDayCount is the period after an adjuvant drug in which a relapse suggests that it has failed.
+	earlyRelapseDayCount = 365
+	// maxSettingGapDayCount is the longest interval over which a dose without a setting has that of the drug's previous dose.
+	maxSettingGapDayCount = 182
 )
 
-// listPriorDrugs returns the names of the drugs that have treated cancer before the regimen of the selected drugs.
-// That regimen includes the drugs that began in the last cycle, and those given with a selected drug that continues.
-// Adjuvant drugs are left out, because a prior therapy counts as failed.
-func listPriorDrugs(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping, selected []string, today timeline.Date) (names []string) {
-	firstDays, lastDays := map[string]timeline.Date{}, map[string]timeline.Date{}
+// history accounts for every medication of a chart that can concern one cancer: it is in priorDrugs, unreadItems or omittedDrugs, or is a known supportive drug.
+type history struct {
+	priorDrugs, unreadItems, omittedDrugs []string
+	// reviewReason is set if the cancer was treated with an anticancer drug that is not identified.
+	reviewReason string
+}
+
+// exposure summarizes the doses of one drug.
+type exposure struct {
+	// firstDay and lastDay cover the doses that are not perioperative. They are unknown if none has a date.
+	firstDay, lastDay timeline.Date
+	isGiven           bool
+	// hasFailed is true after a stop for lack of response.
+	hasFailed bool
+	// isOpen is true if an undated record has not ended.
+	isOpen bool
+	// perioperativeStart is that of the latest dose that states an adjuvant or neoadjuvant setting. isPerioperative is the setting of the latest dose.
+	perioperativeStart, perioperativeEnd timeline.Date
+	isPerioperative                      bool
+}
+
+// readHistory finds the drugs that have treated cancer before the regimen of the selected drugs. Each of them counts as failed.
+func readHistory(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping, selected []string, today timeline.Date) (h history) {
+	h.addUnusedMedications(chart)
+	var doses []mcode.Dose
 	for _, dose := range chart.Doses {
-		treatsCancer := len(dose.Cancers) == 1 && dose.Cancers[0] == cancer && !dose.HasUnresolvedReason
-		if !treatsCancer || dose.IsAdjuvant || !dose.Start.IsKnown {
-			continue
+		if slices.Contains(dose.Cancers, cancer) && h.checkDose(dose) {
+			doses = append(doses, dose)
 		}
-		lastDay := timeline.SelectLater(dose.Start, dose.End)
-		if dose.IsOngoing && dose.SupplyDayCount == 0 {
-			lastDay = today
-		} else if dose.IsOngoing {
-			lastDay = timeline.SelectEarlier(today, lastDay.AddDays(dose.SupplyDayCount))
-		}
+	}
+	// Of one day, an order comes first, because often only it states the setting.
+	slices.SortStableFunc(doses, func(first, second mcode.Dose) int {
+		return cmp.Or(cmp.Compare(first.Start.First, second.Start.First), cmp.Compare(second.Kind, first.Kind))
+	})
+	exposures, relapses := map[string]*exposure{}, chart.ListRelapseDates(cancer)
+	for index, dose := range doses {
+		lastDay := estimateLastDay(dose, doses[index+1:], today)
 		for _, given := range dose.Medication.Drugs {
-			hasOtherUse := !dose.IsForCancer && terms.MayHaveOtherUse(given, cancer.Type) || terms.DescribeOtherUse(given, cancer.Type, dose.Medication.Name) != ""
-			if !hasOtherUse && given.Name != mapping.Other && len(dose.Medication.Missing) == 0 {
-				name := given.Name
-				firstDays[name], lastDays[name] = timeline.SelectEarlier(firstDays[name], dose.Start), timeline.SelectLater(lastDays[name], lastDay)
+			switch {
+			case !dose.IsForCancer && terms.MayHaveOtherUse(given, cancer.Type) || terms.DescribeOtherUse(given, cancer.Type, dose.Medication.Name) != "":
+				h.omittedDrugs = append(h.omittedDrugs, describeDrug(given.Name, "it can have another use"))
+			case given.Name == mapping.Other:
+				h.omittedDrugs = append(h.omittedDrugs, describeDrug(dose.Medication.Name, "it is none of the network's therapies"))
+			default:
+				exposures[given.Name] = cmp.Or(exposures[given.Name], &exposure{})
+				exposures[given.Name].addDose(dose, lastDay, relapses)
 			}
 		}
 	}
-	for name, firstDay := range firstDays {
-		isContinued := slices.ContainsFunc(selected, func(ordered string) bool {
-			lastDay := lastDays[ordered]
-			return today.IsAtOrBefore(lastDay.AddDays(maxPauseDayCount)) && lastDay.IsAtOrBefore(lastDays[name].AddDays(cycleDayCount))
-		})
-		if !isContinued && firstDay.AddDays(cycleDayCount).IsBefore(today) {
-			names = append(names, name)
-		}
-	}
-	return joinLatestRegimen(names, firstDays)
+	h.classifyDrugs(exposures, selected, today)
+	return h
 }
 
-// joinLatestRegimen returns names with the drugs that began within a cycle of the latest one joined into the last item.
-func joinLatestRegimen(names []string, firstDays map[string]timeline.Date) []string {
+func describeDrug(name, reason string) string { return fmt.Sprintf("%.80s (%s)", name, reason) }
+
+// addUnusedMedications lists the medications that the chart ties to no cancer.
+func (h *history) addUnusedMedications(chart *mcode.Chart) {
+	for _, dose := range chart.ExcludedDoses {
+		if description := describeDrug(dose.Medication.Name, dose.Reason); dose.MayTreatCancer {
+			h.unreadItems = append(h.unreadItems, description)
+		} else {
+			h.omittedDrugs = append(h.omittedDrugs, description)
+		}
+	}
+	isListed := map[*mcode.Medication]bool{}
+	for _, product := range chart.OtherMedications {
+		switch {
+		case len(product.Missing) == 0 || isListed[product]:
+		case product.HasAnticancerName():
+			h.unreadItems = append(h.unreadItems, describeDrug(product.Name, unknownDrugReason))
+		default:
+			h.omittedDrugs = append(h.omittedDrugs, describeDrug(product.Name, "no known anticancer drug"))
+		}
+		isListed[product] = true
+	}
+}
+
+const unknownDrugReason = "the drug is not known; [drugs] in the mapping file can resolve it"
+
+// checkDose reports whether the drugs of dose are known to have treated only this cancer. Otherwise it records why not.
+func (h *history) checkDose(dose mcode.Dose) bool {
+	var reason string
+	switch {
+	case len(dose.Medication.Missing) > 0:
+		reason = unknownDrugReason
+		if h.reviewReason == "" && len(dose.Cancers) == 1 && dose.Medication.HasAnticancerName() {
+			h.reviewReason = "A prior therapy could not be used: " + describeDrug(dose.Medication.Name, reason) + "."
+		}
+	case len(dose.Cancers) > 1:
+		reason = "neither its reason nor its date says which cancer it treats"
+	case dose.HasUnresolvedReason:
+		reason = "its reason or source is not understood"
+	default:
+		return true
+	}
+	h.unreadItems = append(h.unreadItems, describeDrug(dose.Medication.Name, reason))
+	return false
+}
+
+// estimateLastDay returns the last day of dose. An order is often never closed, so an open one ends with the start of
+// another regimen, and one for the clinic to administer ends with its last administration.
+func estimateLastDay(dose mcode.Dose, laterDoses []mcode.Dose, today timeline.Date) timeline.Date {
+	lastDay := timeline.SelectLater(dose.Start, dose.End)
+	if !dose.IsOngoing || !dose.Start.IsKnown {
+		return lastDay
+	}
+	end := today
+	if dose.SupplyDayCount > 0 {
+		end = timeline.SelectEarlier(today, lastDay.AddDays(dose.SupplyDayCount))
+	}
+	isOtherProduct := func(other mcode.Dose) bool { return other.Medication.Drugs[0].Key != dose.Medication.Drugs[0].Key }
+	for _, later := range laterDoses {
+		if !isOtherProduct(later) && later.Kind == mcode.Administered && dose.IsStartEstimated {
+			return lastDay
+		}
+		if isOtherProduct(later) && lastDay.AddDays(maxPauseDayCount).IsBefore(later.Start) && (dose.IsStartEstimated || lastDay.AddDays(maxOrderDayCount).IsBefore(today)) {
+			return timeline.SelectEarlier(end, later.Start)
+		}
+	}
+	return end
+}
+
+// addDose requires the doses in order of their start.
+func (e *exposure) addDose(dose mcode.Dose, lastDay timeline.Date, relapses []timeline.Date) {
+	e.hasFailed = e.hasFailed || dose.HasNoResponse
+	hasRelapsed := slices.ContainsFunc(relapses, func(relapse timeline.Date) bool {
+		return e.perioperativeStart.IsBefore(relapse) && relapse.IsAtOrBefore(dose.Start)
+	})
+	continuesSetting := e.isPerioperative && !dose.IsAdvanced && !hasRelapsed && dose.Start.IsAtOrBefore(e.perioperativeEnd.AddDays(maxSettingGapDayCount))
+	if dose.IsAdjuvant || dose.IsNeoadjuvant {
+		e.perioperativeStart = dose.Start
+	}
+	if e.isPerioperative = dose.IsAdjuvant || dose.IsNeoadjuvant || continuesSetting; e.isPerioperative {
+		e.perioperativeEnd = timeline.SelectLater(e.perioperativeEnd, lastDay)
+	} else if e.isGiven = true; dose.Start.IsKnown {
+		e.firstDay, e.lastDay = timeline.SelectEarlier(e.firstDay, dose.Start), timeline.SelectLater(e.lastDay, lastDay)
+	} else {
+		e.isOpen = e.isOpen || dose.IsOngoing
+	}
+}
+
+// classifyDrugs separates the prior drugs from the current regimen: the drugs that began in the last cycle, the selected drugs
+// that continue, and their partners. If the selection adds a drug, the partners that it omits have been replaced.
+func (h *history) classifyDrugs(exposures map[string]*exposure, selected []string, today timeline.Date) {
+	var continuedDays []timeline.Date
+	addsDrug := false
+	for _, name := range selected {
+		if given := exposures[name]; given != nil && today.IsAtOrBefore(given.lastDay.AddDays(maxPauseDayCount)) {
+			continuedDays = append(continuedDays, given.lastDay)
+		} else {
+			addsDrug = true
+		}
+	}
+	firstDays := map[string]timeline.Date{}
+	for name, given := range exposures {
+		isSelected := slices.Contains(selected, name)
+		isContinued := isSelected && today.IsAtOrBefore(given.lastDay.AddDays(maxPauseDayCount)) ||
+			!addsDrug && slices.ContainsFunc(continuedDays, func(day timeline.Date) bool { return day.IsAtOrBefore(given.lastDay.AddDays(cycleDayCount)) })
+		switch {
+		case given.hasFailed:
+			firstDays[name] = given.firstDay
+		case !given.isGiven && given.perioperativeEnd.AddDays(earlyRelapseDayCount).IsBefore(today):
+			h.omittedDrugs = append(h.omittedDrugs, describeDrug(name, "adjuvant or neoadjuvant, over a year ago"))
+		case !given.isGiven:
+			h.unreadItems = append(h.unreadItems, describeDrug(name, "adjuvant or neoadjuvant, and not known to have ended over a year ago"))
+		case !given.firstDay.IsKnown && (given.isOpen || isSelected):
+			h.unreadItems = append(h.unreadItems, describeDrug(name, "it has no date"))
+		case isContinued || given.firstDay.IsKnown && !given.firstDay.AddDays(cycleDayCount).IsBefore(today):
+			h.omittedDrugs = append(h.omittedDrugs, describeDrug(name, "current regimen"))
+		default:
+			firstDays[name] = given.firstDay
+		}
+	}
+	h.priorDrugs = joinLatestRegimen(firstDays)
+}
+
+// joinLatestRegimen returns the keys of firstDays, with the drugs that began within a cycle of the latest one joined into the last item.
+func joinLatestRegimen(firstDays map[string]timeline.Date) []string {
+	names := slices.Sorted(maps.Keys(firstDays))
 	var latestDay timeline.Date
 	for _, name := range names {
 		latestDay = timeline.SelectLater(latestDay, firstDays[name])
 	}
-	slices.Sort(names)
 	var earlier, latest []string
 	for _, name := range names {
 		// A regimen can hold only the names of the dictionary.
-		if firstDays[name].AddDays(cycleDayCount).IsBefore(latestDay) || drug.FindListedDrugs(name) == nil {
+		if !latestDay.IsAtOrBefore(firstDays[name].AddDays(cycleDayCount)) && latestDay.IsKnown || drug.FindListedDrugs(name) == nil {
 			earlier = append(earlier, name)
 		} else {
 			latest = append(latest, name)

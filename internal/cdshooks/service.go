@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"strings"
 	"sync"
@@ -63,15 +62,9 @@ const usageRequirements = "The prefetch queries conditions and observations must
 
 var descriptors = []descriptor{
 	{"oncopool-profile", patientViewHook, "Tumor profile for pooled outcomes",
-		"Shows the patient's tumor profile with a link for asking the network. Sends nothing.", prefetchTemplates, usageRequirements},
+		"Shows the patient's tumor profile with a link for asking the network. Sends nothing.", buildTemplates(patientViewHook), usageRequirements},
 	{"oncopool-outcomes", orderSelectHook, "Pooled treatment outcomes",
-		"When an anticancer drug is selected, sends the tumor profile to the network and shows the observed response rates.", joinTemplates(prefetchTemplates, medicationTemplates), usageRequirements},
-}
-
-func joinTemplates(required, optional map[string]string) map[string]string {
-	joined := maps.Clone(required)
-	maps.Copy(joined, optional)
-	return joined
+		"When an anticancer drug is selected, sends the tumor profile to the network and shows the observed response rates.", buildTemplates(orderSelectHook), usageRequirements},
 }
 
 type service struct {
@@ -145,20 +138,20 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 		return nil, err
 	}
 	terms := s.GetMapping()
-	var selected []string
+	var selected selection
 	var unknownDrug *review.Item
 	if hook == orderSelectHook {
-		selected, err = call.listSelectedDrugs(terms)
+		selected, err = call.readSelection(terms)
 		unknownDrug, _ = errors.AsType[*review.Item](err)
-		if len(selected) == 0 && unknownDrug == nil {
+		if len(selected.drugs) == 0 && unknownDrug == nil {
 			return nil, err
 		}
 	}
-	chart, err := call.readChart(terms)
+	record, err := call.readRecord(terms)
 	if err != nil {
 		return nil, err
 	}
-	tumors := listTumors(chart, terms, client.Profile{Endpoint: s.Endpoint, TherapyLevel: s.TherapyLevel}, selected)
+	tumors := listTumors(record, terms, client.Profile{Endpoint: s.Endpoint, TherapyLevel: s.TherapyLevel}, selected)
 	if unknownDrug != nil && len(tumors) > 0 {
 		return []card{newUnreadableCard("The selected drug is not known, so the network was not asked", unknownDrug)}, nil
 	}
@@ -181,13 +174,13 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 }
 
 func (s *service) submitQuery(ctx context.Context, subject tumor) card {
-	answer, relaxed, err := s.fetchAnswer(ctx, subject.profile)
+	result, err := s.fetchAnswer(ctx, subject.profile)
 	if err != nil {
 		s.Logger.Warn("query failed", "cause", err)
 		return newFailureCard(s.WebURL, subject, err)
 	}
 	if subject.profile.IsRegimenLevel() {
-		subject.profile, subject.relaxed = answer.Profile, relaxed
+		subject.profile = result.answer.Profile
 	}
-	return newAnswerCard(s.WebURL, subject, answer)
+	return newAnswerCard(s.WebURL, subject, result)
 }

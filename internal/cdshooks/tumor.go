@@ -28,8 +28,11 @@ type tumor struct {
 	// unsentBiomarkers holds the findings that no network therapy depends on.
 	unsentBiomarkers []profile.Biomarker
 	unsentQualifiers []string
-	// relaxed is empty, or says how profile has been broadened.
-	relaxed string
+	// unreadItems describes the records that profile lacks although they can bar a therapy. A card's summary warns of them.
+	unreadItems []string
+	// omittedDrugs names the other medications that are no prior therapy, each with the reason.
+	omittedDrugs []string
+	searchGaps   []string
 	// notes names the resources that were not used as written, each with the reason.
 	notes []string
 	// reviewReason, if set, says why profile may be wrong. Such a profile is not submitted.
@@ -37,9 +40,8 @@ type tumor struct {
 	err          error
 }
 
-// listTumors returns the active cancers of chart. selected holds the drugs of the draft orders,
-// and settings the endpoint and the therapy level.
-func listTumors(chart *mcode.Chart, terms *mapping.Mapping, settings profile.Profile, selected []string) []tumor {
+// listTumors returns the active cancers of chart. settings holds the endpoint and the therapy level.
+func listTumors(chart *patientRecord, terms *mapping.Mapping, settings profile.Profile, selected selection) []tumor {
 	if chart.Exclusion != "" {
 		return []tumor{{err: errors.New(chart.Exclusion)}}
 	}
@@ -66,20 +68,28 @@ func listTumors(chart *mcode.Chart, terms *mapping.Mapping, settings profile.Pro
 			continue
 		}
 		merged := &tumors[index]
-		merged.notes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(merged.notes, next.notes))))
+		merged.notes, merged.unreadItems = mergeDistinct(merged.notes, next.notes), mergeDistinct(merged.unreadItems, next.unreadItems)
+		merged.omittedDrugs = mergeDistinct(merged.omittedDrugs, next.omittedDrugs)
 		merged.unsentBiomarkers = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(merged.unsentBiomarkers, next.unsentBiomarkers)), profile.CompareBiomarkers))
 	}
 	return tumors
 }
 
-func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping, settings profile.Profile, selected []string) tumor {
+// mergeDistinct returns the sorted union of lists.
+func mergeDistinct(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mapping, settings profile.Profile, selected selection) tumor {
+	chart := record.Chart
 	results := chart.ListFindings(cancer)
 	findings, _ := timeline.SelectFindings(results, mcode.Now)
 	base := profile.Profile{CancerType: cancer.Type, Stage: chart.GetStage(cancer, mcode.Now), TherapyLevel: settings.TherapyLevel}
 	var unsentQualifiers []string
-	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, chart.PatientConditions, base)
+	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, slices.Concat(record.conditions, selected.settings), base)
 	today := timeline.NewCalendarDay(time.Now())
-	base.PriorTherapies = listPriorDrugs(chart, cancer, terms, selected, today)
+	history := readHistory(chart, cancer, terms, selected.drugs, today)
+	base.PriorTherapies = history.priorDrugs
 	if timeline.HasPoorECOG(chart.PerformanceStatuses, today) {
 		base.Qualifiers = append(base.Qualifiers, notation.PoorECOGTerm)
 	}
@@ -88,11 +98,15 @@ func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping,
 	}
 	read := newTumor(terms.Definition, base, findings)
 	read.profile.Endpoint, read.unsentQualifiers = settings.Endpoint, unsentQualifiers
+	read.unreadItems, read.omittedDrugs, read.searchGaps = mergeDistinct(record.unreadItems, history.unreadItems), mergeDistinct(history.omittedDrugs), record.searchGaps
+	read.reviewReason = history.reviewReason
 	read.checkWithdrawnResults(terms.Definition, results, findings)
 	read.addNotes(terms.Definition, chart, cancer, results, findings)
 	read.notes = append(describeUnresolvedTerms(chart), read.notes...)
 	if chart.HasUnclearStage(cancer, mcode.Now) {
 		read.reviewReason = "The chart has a stage below IV, and a record that does not clearly state or deny a metastasis or a relapse."
+	} else if base.Stage != "" && base.Stage != "IV" && chart.HasRelapseStatus(cancer) {
+		read.reviewReason = "The chart has a stage below IV, and a later disease status that names a metastasis or a relapse."
 	}
 	return read
 }

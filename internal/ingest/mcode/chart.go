@@ -67,18 +67,17 @@ type Chart struct {
 	HasPatient   bool
 	HasEncounter bool
 	// Death can be unknown although IsDeceased is true.
-	IsDeceased           bool
-	Death, LastContact   timeline.Date
-	Cancers              []*Cancer
-	Doses                []Dose
-	Assessments          []Assessment
-	PerformanceStatuses  []timeline.PerformanceStatus
-	ExcludedDoses, Notes []Note
-	UnresolvedTerms      []UnresolvedTerm
+	IsDeceased          bool
+	Death, LastContact  timeline.Date
+	Cancers             []*Cancer
+	Doses               []Dose
+	Assessments         []Assessment
+	PerformanceStatuses []timeline.PerformanceStatus
+	ExcludedDoses       []ExcludedDose
+	Notes               []Note
+	UnresolvedTerms     []UnresolvedTerm
 	// OtherMedications holds the product of each medication that is no cancer treatment.
 	OtherMedications []*Medication
-	// PatientConditions is left to a caller of ReadPatientConditions.
-	PatientConditions []string
 
 	findings []finding // sorted by date
 	spreads  []spread

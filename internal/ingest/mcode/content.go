@@ -3,7 +3,6 @@ package mcode
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
@@ -84,11 +83,6 @@ func newStoredTerm(term mapping.Term) storedTerm {
 
 func (t storedTerm) toTerm() mapping.Term {
 	return mapping.Term{Codes: t.codes.listItems(), Names: t.names.listItems()}
-}
-
-// ListObservationCodes returns the codes of the observations that give a stage or a biomarker.
-func ListObservationCodes() []string {
-	return slices.Concat(stageGroupCodes, metastasisCategoryCodes, []string{variantCode, implicationCode}, namedTestCodes, slices.Sorted(maps.Keys(testNamesByCode)))
 }
 
 // readContent returns what item adds to a chart. isUsed is false for an Observation that concerns no cancer.

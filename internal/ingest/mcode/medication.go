@@ -36,13 +36,21 @@ type Dose struct {
 	DoseState
 }
 
+// ExcludedDose is a medication that belongs to no cancer of the chart.
+type ExcludedDose struct {
+	Note
+	Medication *Medication
+	// MayTreatCancer is false if the drug was not given, not systemic, or for another disease.
+	MayTreatCancer bool
+}
+
 // DoseState holds the coded facts of a Dose.
 type DoseState struct {
 	Kind DoseKind
 	// IsOngoing is true if the treatment continues for an unknown time.
 	IsOngoing bool
 	// IsAdvanced is true if the intent is palliative or neoadjuvant.
-	IsAdjuvant, IsAdvanced bool
+	IsAdjuvant, IsAdvanced, IsNeoadjuvant bool
 	// SupplyDayCount is how long a prescription lasts unless it is stopped, or 0.
 	SupplyDayCount int32
 	// IsStartEstimated is true for an order to administer a drug that has only the date on which it was written.
@@ -200,7 +208,10 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	}
 	exclusion = cmp.Or(read.exclusion, exclusion)
 	if exclusion != "" {
-		b.ExcludedDoses = append(b.ExcludedDoses, Note{Key: item.key, Reason: exclusion})
+		b.ExcludedDoses = append(b.ExcludedDoses, ExcludedDose{
+			Note: Note{Key: item.key, Reason: exclusion}, Medication: dose.Medication,
+			MayTreatCancer: read.exclusion == "" && exclusion != reasonLocalRoute && exclusion != reasonOtherCondition,
+		})
 		return
 	}
 	b.Doses = append(b.Doses, dose)
@@ -283,7 +294,7 @@ func (c *Collector) FindOrderedMedication(key string) *Medication {
 		return nil
 	}
 	product := c.getMedication(item)
-	if product.isLocalForm || !product.mayBeAnticancer {
+	if product.isLocalForm || !product.mayBeAnticancer && !product.HasAnticancerName() {
 		return nil
 	}
 	return product

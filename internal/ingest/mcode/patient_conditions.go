@@ -5,89 +5,198 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // This file reads the conditions of a patient that exclude a drug. Only CDS Hooks needs them: they select no patients, so imports do not.
 
-// patientTest is a test whose result, after name, is a statement for notation.FindConditionTerm.
+const (
+	reducedLVEFTerm = "reduced lvef"
+	normalLVEFTerm  = "normal lvef"
+	// minNormalLVEF is in percent.
+	minNormalLVEF = 50
+)
+
+// patientTest is a test whose result can exclude a drug.
 type patientTest struct {
 	name string
-	// codes holds its LOINC codes, and spellings what the name of an Observation contains, in upper case.
+	// codes holds its LOINC and SNOMED CT codes, and spellings what its name contains, in upper case.
 	codes, spellings []string
+	// isInherited is true if a later result cannot outdate an abnormal one.
+	isInherited bool
 }
 
 var patientTests = []patientTest{
-	{"DPYD", []string{"79719-1"}, []string{"DPYD"}},
-	{"UGT1A1", nil, []string{"UGT1A1"}},
-	{"LVEF", []string{"10230-1", "8806-2"}, []string{"LVEF", "LEFT VENTRICULAR EJECTION FRACTION"}},
+	{"DPYD", []string{"79719-1"}, []string{"DPYD", "DIHYDROPYRIMIDINE DEHYDROGENASE"}, true},
+	{"UGT1A1", nil, []string{"UGT1A1"}, true},
+	{"LVEF", strings.Fields("10230-1 18043-0 18044-8 18045-5 18046-3 18047-1 18048-9 18049-7 77889-4 77890-2 77891-0 77892-8 " +
+		"79990-8 79991-6 79992-4 79993-2 8806-2 8807-0 8808-8 8809-6 8810-4 8811-2 8812-0 250908004"), []string{"LVEF", "LV EF", "EJECTION FRACTION"}, false},
 }
 
-// ListPatientTestCodes returns the LOINC codes of the observations that ReadPatientConditions may read.
-func ListPatientTestCodes() []string {
-	// These observations of a metabolic activity and of a genotype count only if they name the gene.
-	codes := []string{"79718-3", "84413-4"}
-	for _, test := range patientTests {
-		codes = append(codes, test.codes...)
-	}
-	return codes
+// excludingDiagnoses holds the diagnoses that imply a qualifier. name matches the phrase that states one, and code an ICD-10 code without its dot.
+var excludingDiagnoses = []struct {
+	term       string
+	name, code interface{ FindStringIndex(string) []int }
+}{
+	{"organ transplant", lazyregexp.New(`(?:history of )?(?:kidney|renal|liver|heart|lungs?|pancreas|organ) transplant(?:ation)?(?: status| recipient)?|transplanted (?:kidney|liver|heart|lung)`),
+		lazyregexp.New(`^Z94(?:[0-4]|8[23])`)},
+	{"interstitial lung disease", lazyregexp.New(`(?:idiopathic )?(?:(?:pulmonary|lung) fibrosis|fibrosis of lung|interstitial (?:lung|pulmonary) disease|interstitial pneumoni(?:a|tis))`),
+		lazyregexp.New(`^J84[189]`)},
+	{reducedLVEFTerm, lazyregexp.New(`heart failure with reduced ejection fraction|hfref|(?:chronic )?systolic (?:congestive )?heart failure`), lazyregexp.New(`^I50[24]`)},
+	{"autoimmune disease", lazyregexp.New(`rheumatoid arthritis|systemic lupus(?: erythematosus)?|crohn'?s? disease|ulcerative colitis|multiple sclerosis|myasthenia gravis|` +
+		`systemic sclerosis|autoimmune (?:disease|hepatitis)|(?:dermato|poly)myositis`), lazyregexp.New(`^(?:M0[56]|M3[2-4]|K5[01]|K754|G35|G700)`)},
 }
 
-// ReadPatientConditions returns the qualifiers, such as "dpd deficiency", that the active Conditions and the latest results of
-// patientTests state, and a note for each such result that gives none. Each of bundles must have passed Collector.AddDocument.
-func ReadPatientConditions(bundles ...json.RawMessage) (terms []string, notes []Note) {
-	var items []*resource
-	for _, encoded := range bundles {
-		for _, bundle := range decodeList[struct{ Entry []struct{ Resource resource } }](encoded) {
-			for index := range bundle.Entry {
-				items = append(items, &bundle.Entry[index].Resource)
-			}
-		}
-	}
-	items = slices.DeleteFunc(items, (*resource).isVoid)
-	for _, item := range items {
-		if item.ResourceType == "Condition" && !item.ClinicalStatus.hasCode("inactive", "resolved") {
-			terms = append(terms, findConditionTerms("", item.Code.toTerm().Names)...)
+// ReadPatientConditions returns the qualifiers, such as "dpd deficiency", that the active Conditions and the results of patientTests state.
+// unread describes each record that can state one and is not understood. Each of bundles must have passed Collector.AddDocument.
+func ReadPatientConditions(bundles ...json.RawMessage) (terms, unread []string) {
+	var observations []*resource
+	for _, entry := range listBundleEntries(bundles...) {
+		switch item := &entry.Resource; {
+		case item.isVoid():
+		case item.ResourceType == "Observation" && !item.isVariant(): // A variant is a finding.
+			observations = append(observations, item)
+		case item.ResourceType == "Condition" && !item.ClinicalStatus.hasCode("inactive", "resolved"):
+			found, doubts := readExcludingDiagnosis(item.Code)
+			terms, unread = append(terms, found...), append(unread, doubts...)
 		}
 	}
 	for _, test := range patientTests {
-		for _, item := range test.listLatestResults(items) {
-			values := item.listValueTexts()
-			found := findConditionTerms(test.name+" ", values)
-			if len(found) == 0 {
-				notes = append(notes, Note{TestName: test.name, Reason: fmt.Sprintf("the result %.80q is not read; check it before ordering", strings.Join(values, ", "))})
-			}
-			terms = append(terms, found...)
-		}
+		found, doubts := test.selectTerms(test.listResults(observations))
+		terms, unread = append(terms, found...), append(unread, doubts...)
 	}
 	slices.Sort(terms)
-	return slices.Compact(terms), notes
+	slices.Sort(unread)
+	return slices.Compact(terms), slices.Compact(unread)
 }
 
-// findConditionTerms reads each of texts with and without prefix, because a value can repeat the name of its test.
-func findConditionTerms(prefix string, texts []string) (terms []string) {
-	for _, text := range texts {
-		if term := cmp.Or(notation.FindConditionTerm(prefix+text), notation.FindConditionTerm(text)); term != "" {
+// readExcludingDiagnosis accepts a code or a whole name. Further words can deny the diagnosis, so such a name is unread.
+func readExcludingDiagnosis(diagnosis concept) (terms, unread []string) {
+	names := diagnosis.toTerm().Names
+	for _, name := range names {
+		if term := notation.FindConditionTerm(name); term != "" {
 			terms = append(terms, term)
 		}
 	}
-	return terms
-}
-
-// listLatestResults returns the results of t on the last day that has one, and those without a date. A variant is a finding, and no such result.
-func (t patientTest) listLatestResults(items []*resource) []*resource {
-	var results []*resource
-	var latestDay string
-	for _, item := range items {
-		name := strings.ToUpper(joinNames(append(item.listComponents(geneCode), item.Code)...))
-		isNamed := slices.ContainsFunc(t.spellings, func(spelling string) bool { return strings.Contains(name, spelling) })
-		if item.ResourceType == "Observation" && !item.isVariant() && (isNamed || item.Code.hasCode(t.codes...)) && len(item.listValueTexts()) > 0 {
-			results, latestDay = append(results, item), max(latestDay, item.getEffectiveDay())
+	for _, candidate := range excludingDiagnoses {
+		isStated := slices.ContainsFunc(listICDCodes(diagnosis), func(code string) bool { return candidate.code.FindStringIndex(code) != nil })
+		var mention string
+		for _, name := range names {
+			folded := strings.TrimSuffix(strings.ToLower(name), ", unspecified")
+			if span := candidate.name.FindStringIndex(folded); span != nil {
+				mention, isStated = name, isStated || span[1]-span[0] == len(folded)
+			}
+		}
+		if isStated {
+			terms = append(terms, candidate.term)
+		} else if mention != "" && !slices.Contains(terms, candidate.term) {
+			unread = append(unread, fmt.Sprintf("the diagnosis %.80q (it can mean %s)", mention, candidate.term))
 		}
 	}
-	return slices.DeleteFunc(results, func(item *resource) bool { return cmp.Or(item.getEffectiveDay(), latestDay) != latestDay })
+	return terms, unread
+}
+
+// patientResult is one value of a patientTest. term is "" for a normal genotype, or unless isRead.
+type patientResult struct {
+	day, text, term string
+	isRead          bool
+}
+
+// otherChamberPattern matches the ejection fractions other than the left ventricle's.
+var otherChamberPattern = lazyregexp.New(`RIGHT|\bRV\b|ATRI|GALLBLADDER`)
+
+func (t patientTest) isNamedBy(concepts ...concept) bool {
+	name := strings.ToUpper(joinNames(concepts...))
+	return hasAnyCode(concepts, t.codes...) ||
+		slices.ContainsFunc(t.spellings, func(spelling string) bool { return strings.Contains(name, spelling) }) && !otherChamberPattern.MatchString(name)
+}
+
+// listResults returns a result for each Observation and component whose code, gene or value names t, whatever the type of its value.
+func (t patientTest) listResults(observations []*resource) (results []patientResult) {
+	for _, item := range observations {
+		isNamed := t.isNamedBy(append(item.listComponents(geneCode), item.Code)...)
+		var values [][]string
+		for index, value := range append([]codedValue{item.codedValue}, item.Component...) {
+			texts := value.listValueTexts()
+			if len(texts) > 0 && !value.Code.hasCode(geneCode) && (index == 0 && isNamed || t.isNamedBy(value.Code) || t.isInherited && (isNamed || t.isNamedBy(value.getValue()))) {
+				values = append(values, texts)
+			}
+		}
+		if t.isInherited && len(values) > 0 { // The components of a genotype describe one result.
+			values = [][]string{slices.Concat(values...)}
+		} else if isNamed && len(values) == 0 {
+			values = [][]string{nil}
+		}
+		for _, texts := range values {
+			result := patientResult{day: item.getEffectiveDay(), text: strings.Join(texts, ", ")}
+			for _, text := range texts {
+				term, isRead := t.parseValue(text)
+				result.term, result.isRead = cmp.Or(result.term, term), result.isRead || isRead
+			}
+			results = append(results, result)
+		}
+	}
+	return results
+}
+
+// selectTerms returns the terms of the latest readable results, or of all if t is inherited, and describes the unread results that can outdate them.
+func (t patientTest) selectTerms(results []patientResult) (terms, unread []string) {
+	var latestDay string
+	for _, result := range results {
+		if result.isRead && !t.isInherited {
+			latestDay = max(latestDay, result.day)
+		}
+	}
+	for _, result := range results {
+		switch {
+		case result.day != "" && result.day < latestDay:
+		case !result.isRead:
+			unread = append(unread, fmt.Sprintf("the %s result %.80q", t.name, result.text))
+		case result.term != "":
+			terms = append(terms, result.term)
+		}
+	}
+	if len(unread) > 0 || slices.Contains(terms, reducedLVEFTerm) {
+		terms = slices.DeleteFunc(terms, func(term string) bool { return term == normalLVEFTerm })
+	}
+	return terms, unread
+}
+
+var (
+	normalGenotypePattern = lazyregexp.New(`(?i)^(?:(?:dpyd|ugt1a1):? ?)?(?:(?:\*1/\*1|(?:normal|extensive) metaboli[sz]er|wild[ -]?type)[ ,()]*)+$`)
+	// percentagePattern has the groups comparator, lower bound and upper bound.
+	percentagePattern = lazyregexp.New(`(?i)^(?:lvef:? *)?([<>]=?)? *(\d+(?:\.\d+)?) *%?(?: *(?:-|–|to) *(\d+(?:\.\d+)?) *%?)?$`)
+)
+
+// parseValue reads text with and without the name of t, because a value can repeat it.
+func (t patientTest) parseValue(text string) (term string, isRead bool) {
+	if groups := percentagePattern.FindStringSubmatch(text); groups != nil && !t.isInherited {
+		term = classifyLVEF(groups[1], groups[2], cmp.Or(groups[3], groups[2]))
+	} else {
+		term = cmp.Or(notation.FindConditionTerm(t.name+" "+text), notation.FindConditionTerm(text+" "+t.name), notation.FindConditionTerm(text))
+	}
+	return term, term != "" || t.isInherited && normalGenotypePattern.MatchString(text)
+}
+
+// classifyLVEF returns "" for an interval that includes both reduced and normal values, or an impossible one. A value below 1 is a fraction.
+func classifyLVEF(comparator, lowerText, upperText string) string {
+	lower, _ := strconv.ParseFloat(lowerText, 64) // percentagePattern has checked the syntax.
+	upper, _ := strconv.ParseFloat(upperText, 64)
+	if upper < 1 {
+		lower, upper = 100*lower, 100*upper
+	}
+	switch {
+	case lower <= 0 || lower > upper || upper > 100:
+	case !strings.HasPrefix(comparator, ">") && (upper < minNormalLVEF || comparator == "<" && upper == minNormalLVEF):
+		return reducedLVEFTerm
+	case !strings.HasPrefix(comparator, "<") && lower >= minNormalLVEF:
+		return normalLVEFTerm
+	}
+	return ""
 }
 
 func (r *resource) getEffectiveDay() string {
@@ -96,16 +205,38 @@ func (r *resource) getEffectiveDay() string {
 	return day
 }
 
-// listValueTexts returns the names of the value, and a quantity as a whole number with its unit.
-func (r *resource) listValueTexts() []string {
-	texts := r.getValue().toTerm().Names
-	type boundedQuantity struct {
-		quantity
-		Comparator string `json:"comparator"`
+// boundedQuantity is a FHIR Quantity with its comparator.
+type boundedQuantity struct {
+	quantity
+	Comparator string `json:"comparator"`
+}
+
+// String returns "" without a value. It omits the units of a pure number.
+func (q boundedQuantity) String() string {
+	if q.Value == nil {
+		return ""
 	}
+	unit := cmp.Or(q.Code, q.Unit)
+	if unit == "1" || strings.EqualFold(unit, "percent") {
+		unit = ""
+	}
+	return q.Comparator + strconv.FormatFloat(*q.Value, 'f', -1, 64) + unit
+}
+
+// listValueTexts returns the names of the value, or its number or range with the unit.
+func (r *codedValue) listValueTexts() []string {
+	texts := appendName(r.getValue().toTerm().Names, string(r.ValueInteger))
 	for _, amount := range decodeList[boundedQuantity](r.ValueQuantity) {
-		if amount.Value != nil {
-			texts = append(texts, fmt.Sprintf("%s%d%s", amount.Comparator, int(*amount.Value), cmp.Or(amount.Code, amount.Unit)))
+		texts = appendName(texts, amount.String())
+	}
+	for _, bounds := range decodeList[struct{ Low, High boundedQuantity }](r.ValueRange) {
+		switch low, high := bounds.Low.String(), bounds.High.String(); {
+		case low == "":
+			texts = append(texts, "<="+high)
+		case high == "":
+			texts = append(texts, ">="+low)
+		default:
+			texts = append(texts, low+"-"+high)
 		}
 	}
 	return texts

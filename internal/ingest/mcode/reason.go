@@ -47,6 +47,7 @@ func (c *Collector) readReasons(read *content, item *resource) {
 	}
 	read.dose.IsAdjuvant = stated.hasRole("adjuvant") && !stated.hasRole("neoadjuvant")
 	read.dose.IsAdvanced = !read.dose.IsAdjuvant && stated.hasRole("neoadjuvant", "palliative")
+	read.dose.IsNeoadjuvant = stated.hasRole("neoadjuvant") && !stated.hasRole("palliative")
 	if stated.hasRole("elsewhere") {
 		read.dose.Kind = Reported
 	}

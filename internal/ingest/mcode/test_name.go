@@ -25,9 +25,6 @@ var testNamesByCode = map[string]string{
 	"53844-7": "BRAF mutation", "21636-6": "BRCA1 mutation", "21719-0": "NRAS mutation", "21665-5": "EGFR mutation", "21702-6": "KRAS mutation",
 }
 
-// namedTestCodes are LOINC codes that a search asks for, but whose tests are identified only by their names.
-var namedTestCodes = []string{"58483-9", "81711-4", "81747-8", "90927-5", "97025-1"}
-
 // Roles of the section method that identify a method.
 var methodRoles = []string{mapping.MethodIHC, mapping.MethodISH, mapping.MethodSequencing, mapping.MethodPCR, "sanger", "digital", "karyotype"}
 

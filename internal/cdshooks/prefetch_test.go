@@ -1,0 +1,186 @@
+package cdshooks
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+const unreadWarning = "an unread item can bar a therapy"
+
+func formatDate(ageDayCount int) string {
+	return time.Now().AddDate(0, 0, -ageDayCount).Format(time.DateOnly)
+}
+
+// searchResources returns the Bundle with which a FHIR server answers template.
+func searchResources(t testing.TB, template string, resources []fhir.Object) fhir.Object {
+	resourceType, query, _ := strings.Cut(template, "?")
+	parameters := require.Value(url.ParseQuery(query))
+	for name := range parameters {
+		if !slices.Contains([]string{"patient", "code", "_include", "_sort", "_count"}, name) {
+			t.Fatalf("template %s has the unsupported parameter %s", template, name)
+		}
+	}
+	var found []fhir.Object
+	for _, resource := range resources {
+		var elements struct {
+			Code                          struct{ Coding []struct{ Code string } }
+			Specimen, MedicationReference struct{ Reference string }
+		}
+		require.NoError(t, json.Unmarshal(resource.Encode(), &elements))
+		hasCode := slices.ContainsFunc(elements.Code.Coding, func(item struct{ Code string }) bool {
+			return slices.Contains(strings.Split(parameters.Get("code"), ","), item.Code)
+		})
+		if resource["resourceType"] != resourceType || parameters.Has("code") && !hasCode {
+			continue
+		}
+		found = append(found, resource)
+		included := map[string]string{"Observation:specimen": elements.Specimen.Reference, resourceType + ":medication": elements.MedicationReference.Reference}[parameters.Get("_include")]
+		for _, other := range resources {
+			if other["resourceType"].(string)+"/"+other["id"].(string) == included {
+				found = append(found, other)
+			}
+		}
+	}
+	return fhir.NewBundle(found...)
+}
+
+// newTemplateCall fills the prefetch of order-select from the discovery document, as a health record system does.
+func (f *fixture) newTemplateCall(drug string, resources ...fhir.Object) fhir.Object {
+	var document struct{ Services []descriptor }
+	require.NoError(f.t, json.Unmarshal(f.sendRequest(http.MethodGet, discoveryPath, f.signToken(discoveryPath, nil), nil).Body.Bytes(), &document))
+	prefetch := fhir.Object{}
+	for key, template := range document.Services[1].Prefetch {
+		prefetch[key] = searchResources(f.t, template, resources)
+	}
+	return newOrderSelect(drug, nil).With("prefetch", prefetch)
+}
+
+func newNamedResult(ageDayCount int, code, name, value string) fhir.Object {
+	return fhir.NewObservation(code, formatDate(ageDayCount), "", value).With("code", fhir.NewConcept(code, name))
+}
+
+var (
+	tumorALK  = newNamedResult(600, "78205-2", "ALK gene rearrangements", "Positive")
+	plasmaALK = newNamedResult(20, "78205-2", "ALK gene rearrangements", "Negative").With("specimen", fhir.Object{"reference": "Specimen/plasma"})
+)
+
+func TestTemplatesSelectWhatTheChartReads(t *testing.T) {
+	statement := fhir.NewAdministration(formatDate(300), "").With("resourceType", "MedicationStatement").With("medicationCodeableConcept", nil).
+		With("medicationReference", fhir.Object{"reference": "Medication/tablet"})
+	for expected, test := range map[string]struct {
+		resources []fhir.Object
+		// isCoded is true if the required searches suffice.
+		isCoded bool
+	}{
+		"ecog 3+":       {[]fhir.Object{newNamedResult(3, "89247-1", "", "4")}, true},
+		"reduced lvef":  {[]fhir.Object{newNamedResult(400, "10230-1", "", "60%"), newNamedResult(5, "79991-6", "", "30%")}, true},
+		`"fusion"`:      {[]fhir.Object{tumorALK, plasmaALK, {"resourceType": "Specimen", "id": "plasma", "type": fhir.Object{"text": "Plasma"}}}, true},
+		"T790M":         {[]fhir.Object{newNamedResult(5, "55769-4", "EGFR gene c.2369C>T [Presence] in Blood or Tissue by Molecular genetics method", "Detected")}, true},
+		"ROS1":          {[]fhir.Object{newNamedResult(5, "local", "ROS1 FISH", "Positive")}, false},
+		"ugt1a1 defici": {[]fhir.Object{newNamedResult(5, "local", "UGT1A1 genotype", "*28/*28")}, false},
+		"egfr_inhibit":  {[]fhir.Object{statement, {"resourceType": "Medication", "id": "tablet", "code": fhir.Object{"text": "erlotinib"}}}, true},
+	} {
+		f := newFixture(t)
+		call := f.newTemplateCall("pemetrexed", append(test.resources, lungCancer)...)
+		if test.isCoded {
+			delete(call["prefetch"].(fhir.Object), "otherObservations")
+		}
+		text, _ := f.submitCall(call)
+		if !strings.Contains(strings.Join(f.listRequests(), ""), expected) || strings.Contains(text, "Searches without") != test.isCoded {
+			t.Errorf("got the requests %q and the card %s, expected %s", f.listRequests(), text, expected)
+		}
+	}
+}
+
+func TestTemplatesGiveTheProfileOfTheWholeChart(t *testing.T) {
+	f := newFixture(t)
+	_, expected := f.submitCall(newCall("pemetrexed", fhir.ListOrdinaryResources()...))
+	text, actual := f.submitCall(f.newTemplateCall("pemetrexed", fhir.ListOrdinaryResources()...))
+	if actual == nil || !actual.Equal(*expected) || strings.Contains(text, unreadWarning) {
+		t.Errorf("got the profile %+v and the card %s, expected %+v and no warning", actual, text, expected)
+	}
+}
+
+func TestFirstPageOfOtherObservationsIsUsedAndNamed(t *testing.T) {
+	f := newFixture(t)
+	call := f.newTemplateCall("pemetrexed", lungCancer, newNamedResult(5, "local", "LVEF", "30%"))
+	prefetch := call["prefetch"].(fhir.Object)
+	prefetch["otherObservations"] = prefetch["otherObservations"].(fhir.Object).With("total", 9000)
+	if text, sent := f.submitCall(call); sent == nil || !slices.Contains(sent.Qualifiers, "reduced lvef") || !strings.Contains(text, "1 of 9000 results") {
+		t.Errorf("got the profile %+v and the card %s", sent, text)
+	}
+}
+
+func TestAbsentSpecimenNeedsAReviewOnlyIfResultsDisagree(t *testing.T) {
+	f := newFixture(t)
+	if text, sent := f.submitCall(newCall("pemetrexed", lungCancer, tumorALK, plasmaALK)); sent != nil || !strings.Contains(text, "lacks the Specimen") {
+		t.Errorf("opposite results: got the profile %+v and the card %s, expected a review", sent, text)
+	}
+	if text, sent := f.submitCall(newCall("pemetrexed", lungCancer, plasmaALK)); sent == nil || !strings.Contains(text, "lacks its Specimen") {
+		t.Errorf("one result: got the profile %+v and the card %s, expected a note", sent, text)
+	}
+}
+
+func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
+	newPercentage := func(value float64) fhir.Object { return fhir.Object{"value": value, "unit": "%"} }
+	normal, latest := newNamedResult(400, "10230-1", "", "60%"), newNamedResult(5, "10230-1", "", "").With("valueCodeableConcept", nil)
+	deficient := newNamedResult(100, "79719-1", "", "Poor metabolizer")
+	for name, test := range map[string]struct {
+		resources     []fhir.Object
+		expectedTerms string
+		hasWarning    bool
+	}{
+		"range":           {[]fhir.Object{normal, latest.With("valueRange", fhir.Object{"low": newPercentage(30), "high": newPercentage(35)})}, "reduced lvef", false},
+		"range as text":   {[]fhir.Object{normal, latest.With("valueString", "30 - 35 %")}, "reduced lvef", false},
+		"integer":         {[]fhir.Object{normal, latest.With("valueInteger", 35)}, "reduced lvef", false},
+		"fraction":        {[]fhir.Object{normal, latest.With("valueQuantity", fhir.Object{"value": 0.35, "code": "1"})}, "reduced lvef", false},
+		"upper bound":     {[]fhir.Object{normal, latest.With("valueString", "<40%")}, "reduced lvef", false},
+		"panel":           {[]fhir.Object{normal, newNamedResult(5, "echo", "Echocardiogram", "").With("component", []fhir.Object{latest.With("valueInteger", 35)})}, "reduced lvef", false},
+		"open range":      {[]fhir.Object{normal, latest.With("valueString", "45-55%")}, "", true},
+		"no value":        {[]fhir.Object{normal, latest}, "", true},
+		"later failure":   {[]fhir.Object{normal.With("valueCodeableConcept", fhir.Object{"text": "30%"}), latest.With("valueString", "poor windows")}, "reduced lvef", true},
+		"earlier failure": {[]fhir.Object{normal, newNamedResult(500, "10230-1", "", "poor windows")}, "", false},
+		"right ventricle": {[]fhir.Object{newNamedResult(5, "local", "Right ventricular ejection fraction", "40%")}, "", false},
+		"gene in value":   {[]fhir.Object{newNamedResult(5, "84413-4", "Genotype display name", "DPYD *1/*2A")}, "dpd deficiency", false},
+		"failed retest":   {[]fhir.Object{deficient, newNamedResult(5, "79719-1", "", "Test not performed")}, "dpd deficiency", true},
+		"normal genotype": {[]fhir.Object{newNamedResult(5, "79719-1", "", "Normal metabolizer")}, "", false},
+		"diagnosis code":  {[]fhir.Object{fhir.NewProblem("Z94.0", ""), fhir.NewProblem("M06.9", "")}, "autoimmune disease,organ transplant", false},
+		"diagnosis name":  {[]fhir.Object{fhir.NewProblem("", "Idiopathic pulmonary fibrosis")}, "interstitial lung disease", false},
+		"mention":         {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
+	} {
+		text, sent := newFixture(t).submitCall(newCall("pemetrexed", append(test.resources, lungCancer)...))
+		if sent == nil || strings.Join(sent.Qualifiers, ",") != test.expectedTerms || strings.Contains(text, unreadWarning) != test.hasWarning || test.hasWarning && strings.Contains(text, "normal lvef") {
+			t.Errorf("%s: got the profile %#v and the card %s", name, sent, text)
+		}
+	}
+}
+
+func TestLaterRelapseStatusNeedsAReviewOfAnEarlyStage(t *testing.T) {
+	for status, expected := range map[string]bool{"Recurrence": true, "No evidence of recurrence": false} {
+		f := newFixture(t)
+		_, sent := f.submitCall(f.newTemplateCall("pemetrexed", lungCancer, fhir.NewStageGroup(formatDate(600), "II"), fhir.NewDiseaseStatus(formatDate(10), status)))
+		if (sent == nil) != expected {
+			t.Errorf("%s: got the profile %+v, expected isReviewed %t", status, sent, expected)
+		}
+	}
+}
+
+func TestSelectedOrderGivesItsSettingOrAnUnknownDrugCard(t *testing.T) {
+	call := newCall("cisplatin", lungCancer)
+	order := fhir.NewOrder(formatDate(0), "cisplatin").With("status", "draft").With("reasonCode", []fhir.Object{{"text": "Adjuvant"}})
+	call["context"].(fhir.Object)["draftOrders"] = fhir.NewBundle(order)
+	if _, sent := newFixture(t).submitCall(call); sent == nil || !slices.Equal(sent.Qualifiers, []string{"adjuvant"}) {
+		t.Errorf("got the profile %#v, expected the qualifier adjuvant", sent)
+	}
+	if text, _ := newFixture(t).submitCall(newCall("OSIMERT 80MG TAB", lungCancer)); !strings.HasPrefix(text, "The selected drug is not known") {
+		t.Errorf("got the card %q for an abbreviated drug", text)
+	}
+}
