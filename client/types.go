@@ -276,6 +276,7 @@ type SiteStatus struct {
 	Duplicates          []string  `json:"duplicates,omitempty" doc:"The other sites that hold nearly the same records. An answer counts the packet of this site or of one of those, never both."`
 	DiskFailing         bool      `json:"disk_failing,omitempty" doc:"Whether the site's writes fail or hang, so that it releases no new packet."`
 	NeedsImport         bool      `json:"needs_import,omitempty" doc:"Whether the site is missing from answers until it imports its export under the changed definition."`
+	LacksDefinition     bool      `json:"lacks_definition,omitempty" doc:"Whether the site is missing from answers, because it has failed to build its evidence under the active definition."`
 	Budget              string    `json:"budget,omitempty" enum:"ok,low,spent" doc:"The state of the disclosure budget. Absent while the site is offline."`
 	RoundTripMS         int64     `json:"round_trip_ms,omitempty" doc:"To the site's nearest coordinator."`
 	HeardLastHour       *float64  `json:"heard_last_hour,omitempty" doc:"Share of the answers to which the site replied in time while it was not paused and its disk worked. Absent without answers."`

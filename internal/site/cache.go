@@ -47,9 +47,10 @@ type replyCache struct {
 	paired       *replyCache
 	// arenaBytes replaces cacheArenaBytes unless it is 0. It must not be larger.
 	arenaBytes int
-	// unreadOnce sets unreadWarning.
-	unreadOnce    sync.Once
-	unreadWarning string
+	// unreadMutex guards the next two fields.
+	unreadMutex     sync.Mutex
+	isUnreadChecked bool
+	unreadWarning   string
 
 	// mutex guards the fields below and the parts of every entry.
 	mutex      sync.Mutex

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,9 @@ func (s *site) followDefinitions(ctx context.Context, state wire.DefinitionState
 		time.AfterFunc(delay, s.requestReconcile)
 	}
 	s.definitions.Store(set)
+	if set.State != previous.State {
+		s.recordSwitch()
+	}
 	if err == nil {
 		err = versions.WriteDefinitions(s.cfg, set)
 	}
@@ -139,7 +143,7 @@ func (s *site) addSections(ctx context.Context, active *definitions.Loaded) erro
 func (s *site) rebuildVersion(ctx context.Context, set *definitions.Set, required *definitions.Loaded) error {
 	prepared, err := s.versions.Prepare(ctx, s.loaded, &s.settings, set, required)
 	if prepared.Number() != s.loaded.Number() {
-		if warning := describeUnreadFindings(prepared.Version, required.Definition); warning != "" {
+		if warning, _ := describeUnreadFindings(prepared.Version, required.Definition); warning != "" {
 			s.logger.Warn("the vocabulary does not read every imported finding", "evidence_version", prepared.Number(), "warning", warning)
 		}
 	}
@@ -153,4 +157,19 @@ func (s *site) rebuildVersion(ctx context.Context, set *definitions.Set, require
 		return fmt.Errorf("apply the officer's settings and the network's definition to evidence version %d: %w", s.loaded.Number(), err)
 	}
 	return nil
+}
+
+// checkActiveDefinition returns the error of the last reconciliation if the site serves no version under the network's active definition.
+func (s *site) checkActiveDefinition() error {
+	cache, err := s.current.Load(), s.view.Load().err
+	if cache == nil || err == nil {
+		return nil
+	}
+	s.definitionProgress.mutex.Lock()
+	activeID := cmp.Or(s.definitionProgress.announced.Active.ID, s.definitions.Load().Active.ID)
+	s.definitionProgress.mutex.Unlock()
+	if cache.findDefinition(activeID) != nil {
+		return nil
+	}
+	return fmt.Errorf("the site has no evidence version under the network's definition, so it counts as missing: %w", err)
 }

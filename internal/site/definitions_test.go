@@ -131,7 +131,8 @@ func TestRebuildAsksForTheRowsThatTheImportDropped(t *testing.T) {
 	n.importCases(formatCases(20) + "dropped,LUAD,IV,1,alk_inhibitor,PR,ALK perhaps\n")
 	version := require.Value(require.Value(versions.NewStore(n.cfg, nil)).OpenNewest())
 	untargeted := &definition.Definition{Therapies: []eligibility.Therapy{{Name: "alk_inhibitor"}}, Vocabulary: vocabulary.BuiltinVocabulary()}
-	if same, other := describeUnreadFindings(version, testDefinition()), describeUnreadFindings(version, untargeted); same != "" || !strings.Contains(other, "import again") {
+	same, _ := describeUnreadFindings(version, testDefinition())
+	if other, _ := describeUnreadFindings(version, untargeted); same != "" || !strings.Contains(other, "import again") {
 		t.Errorf("the warning is %q under the import's definition, and %q under another", same, other)
 	}
 }

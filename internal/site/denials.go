@@ -16,6 +16,7 @@ func (r *responder) refuseDeniedRequests(writer ReplyWriter, denied control.Deni
 		if !denied.Contains(string(request.Requester)) {
 			return false
 		}
+		r.recordRefusal(request.QueryHash)
 		token := evidence.NewTokenizer(*cmp.Or(r.catalogKey.Load(), new([]byte))).ComputeToken(request.ProfileKey)
 		refusal := evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonRequesterLimit}
 		r.sendReply(writer, request.ID, evidence.AppendReply(token[:], &refusal), outcomeRefused)

@@ -12,7 +12,11 @@ import (
 
 // readFreshness reads data_dir, because refreshes and backups run in other processes.
 func (s *site) readFreshness() *control.Freshness {
-	freshness := &control.Freshness{BackedUpAt: archive.ReadLastBackupTime(s.cfg), LastRefresh: unattended.ReadLastRefresh(s.cfg)}
+	backedUpAt, err := archive.ReadLastBackupTime(s.cfg)
+	freshness := &control.Freshness{BackedUpAt: backedUpAt, LastRefresh: unattended.ReadLastRefresh(s.cfg)}
+	if err != nil {
+		freshness.BackupError = err.Error()
+	}
 	if head := s.loadedHead.Load(); head != nil && head.ImportedAt > 0 {
 		freshness.ImportedAt = time.Unix(head.ImportedAt, 0)
 	}

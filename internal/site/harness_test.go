@@ -86,6 +86,8 @@ type testNetwork struct {
 	uptime *atomic.Int64
 	// clockOffset, if set, is added to the wall clock of the sites that start later.
 	clockOffset *atomic.Int64
+	// maySiteFail accepts an error of Run, after which launchSite can return nil.
+	maySiteFail bool
 	// output holds every payload and log line that the site emitted.
 	output synchronizedBuffer
 
@@ -314,6 +316,7 @@ type testSite struct {
 	streams        *streams
 	checkReadiness func() error
 	stop           func()
+	hasEnded       func() bool
 
 	mutex        sync.Mutex
 	blockedPeers map[string]bool
@@ -356,11 +359,17 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 	select {
 	case s.checkReadiness = <-checks:
 	case err := <-result:
-		n.t.Fatal(err)
+		if cancel(); !n.maySiteFail {
+			n.t.Fatal(err)
+		}
+		return nil
 	}
+	s.hasEnded = func() bool { return len(result) > 0 }
 	s.stop = sync.OnceFunc(func() {
 		cancel()
-		require.NoError(n.t, <-result)
+		if err := <-result; !n.maySiteFail {
+			require.NoError(n.t, err)
+		}
 	})
 	n.t.Cleanup(s.stop)
 	return s

@@ -18,6 +18,7 @@ const (
 func (s *site) getHealth() wire.SiteHealth {
 	status, _ := s.ledger.GetStatus() // DiskErr is valid in every state
 	health := wire.SiteHealth{IsDiskFailing: status.DiskErr != nil || s.auditLog.GetError() != nil, NeedsImport: s.checkActiveVersion() != nil}
+	health.LacksDefinition = s.checkActiveDefinition() != nil
 	if budget := s.getBudget(); budget != nil {
 		health.IsBudgetSpent = budget.Spent >= budget.Limit
 		health.IsBudgetLow = budget.Warning != "" && !health.IsBudgetSpent

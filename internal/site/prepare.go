@@ -56,6 +56,9 @@ func (r *responder) prepareResults(cache *replyCache, requests []wire.Request, r
 	for index := range results {
 		request, entry := &requests[index], results[index].entry
 		results[index].outcome = entry.getOutcome()
+		if results[index].outcome == outcomeRefused && !cache.isPaused {
+			r.recordRefusal(request.QueryHash)
+		}
 		if results[index].outcome != outcomeReplayed {
 			continue
 		}

@@ -249,6 +249,7 @@ func (p *pendingRelease) repeatRequest() {
 }
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
+	p.responder.recordRefusal(p.parts[0].charge.QueryHash)
 	refusal := evidence.Reply{State: evidence.Refused, Reason: reason}
 	token, _ := wire.SplitToken(p.entry.getMessage())
 	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(token[:], &refusal), outcomeRefused)

@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 func (s *site) getStatus() control.Status {
@@ -31,8 +32,9 @@ func (s *site) getStatus() control.Status {
 	if s.isOutdated(s.current.Load()) {
 		status.Warnings = append(status.Warnings, "the latest withdrawal or setting is not in effect until the site has rebuilt its evidence")
 	}
+	status.IsEvidenceKnown = errors.Is(s.view.Load().err, versions.ErrNoEvidence)
 	if loaded := s.reconciled.Load(); loaded != nil {
-		status.ImportedPatientCount = loaded.PatientCount()
+		status.ImportedPatientCount, status.IsEvidenceKnown = loaded.PatientCount(), true
 	}
 	if warnings := s.backupWarnings.Load(); warnings != nil {
 		status.Warnings = append(status.Warnings, *warnings...)
@@ -65,7 +67,7 @@ func (s *site) checkReadiness() error {
 	if cache := s.current.Load(); cache == nil || cache.isPaused {
 		return cmp.Or(view.err, errors.New("the newest evidence version is not registered"))
 	}
-	if err := s.checkActiveVersion(); err != nil {
+	if err := cmp.Or(s.checkActiveVersion(), s.checkActiveDefinition()); err != nil {
 		return err
 	}
 	if heldAt := s.heldAt.Load(); heldAt != nil && time.Since(*heldAt) > maxReadyHoldDuration {

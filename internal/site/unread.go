@@ -17,10 +17,10 @@ const maxNameCount = 50
 
 // describeUnreadFindings returns a warning about the imported terms that definition reads differently from an import, or "".
 // It names only the symbols of findings, because a rare variant can identify a patient.
-func describeUnreadFindings(version *disclosure.Version, definition *definition.Definition) string {
+func describeUnreadFindings(version *disclosure.Version, definition *definition.Definition) (warning string, isChecked bool) {
 	terms, err := version.ListUnreadTerms(definition)
 	if err != nil {
-		return fmt.Sprintf("the imported findings were not checked against the vocabulary: %v", err)
+		return fmt.Sprintf("the imported findings were not checked against the vocabulary: %v", err), false
 	}
 	for index, finding := range terms.Findings {
 		terms.Findings[index], _, _ = strings.Cut(finding, ":")
@@ -41,15 +41,17 @@ func describeUnreadFindings(version *disclosure.Version, definition *definition.
 	if terms.RowCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("the last import left out all or part of %d rows that the current definition may read; import again", terms.RowCount))
 	}
-	return strings.Join(warnings, ". Also, ")
+	return strings.Join(warnings, ". Also, "), true
 }
 
-// getUnreadWarning reads the version's file at its first call, so that a start does not wait for it.
+// getUnreadWarning reads the version's file at its first successful call, so that a start does not wait for it.
 func (c *replyCache) getUnreadWarning(definition *definition.Definition) string {
-	c.unreadOnce.Do(func() {
-		c.unreadWarning = describeUnreadFindings(c.version.Version, definition)
+	c.unreadMutex.Lock()
+	defer c.unreadMutex.Unlock()
+	if !c.isUnreadChecked {
+		c.unreadWarning, c.isUnreadChecked = describeUnreadFindings(c.version.Version, definition)
 		debug.FreeOSMemory()
-	})
+	}
 	return c.unreadWarning
 }
 

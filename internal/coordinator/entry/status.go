@@ -56,6 +56,7 @@ func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
 				continue
 			}
 			site.NeedsImport = site.NeedsImport || impaired.NeedsImport
+			site.LacksDefinition = site.LacksDefinition || impaired.LacksDefinition
 			site.DiskFailing = site.DiskFailing || impaired.IsDiskFailing
 			if impaired.IsBudgetSpent {
 				site.Budget = client.BudgetSpent

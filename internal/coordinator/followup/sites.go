@@ -42,7 +42,7 @@ func (w *siteWatcher) getView(now time.Time) siteView {
 	view := make(siteView, len(w.view))
 	for _, site := range w.listSites() {
 		observed := siteObservation{changedAt: now, siteState: siteState{
-			isUnavailable: !site.Online || site.Paused || site.NeedsImport,
+			isUnavailable: !site.Online || site.Paused || site.NeedsImport || site.LacksDefinition,
 			isLate:        site.Late, isDiskFailing: site.DiskFailing, evidenceVersion: site.EvidenceVersion,
 		}}
 		if earlier, isKnown := w.view[site.Name]; isKnown && earlier.siteState == observed.siteState {

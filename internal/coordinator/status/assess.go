@@ -162,6 +162,8 @@ func describeSiteProblem(site client.SiteStatus) string {
 		return "disk failing"
 	case site.NeedsImport:
 		return "needs import"
+	case site.LacksDefinition:
+		return "lacks definition"
 	case site.Late:
 		return "late"
 	case site.Budget == client.BudgetSpent:

@@ -133,7 +133,7 @@ func (h *History) RecordView(sites []client.SiteStatus, now time.Time) {
 		site := &sites[index]
 		recordIndex := h.getIndex(site.Name)
 		record := &h.records[recordIndex]
-		record.isUnavailable = site.DiskFailing || site.NeedsImport
+		record.isUnavailable = site.DiskFailing || site.NeedsImport || site.LacksDefinition
 		if site.Online {
 			record.lastSeenAt = now.Unix()
 		}

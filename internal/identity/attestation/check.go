@@ -145,6 +145,12 @@ func (c comparison) isNearGather(statement *Statement, period Period, marginSeco
 	return contains(c.gatheredAt) || contains(c.gatheredAt+statement.ReceivedAt-c.requestedAt)
 }
 
+const gapDetail = "its audit log has a gap at the time of the query"
+
+func (c comparison) hasGap(statement *Statement) bool {
+	return slices.ContainsFunc(statement.Gaps, func(gap Period) bool { return c.isNearGather(statement, gap, gapMarginSeconds) })
+}
+
 func (c comparison) judgeSite(site *evidence.SiteResult, statement *Statement) (_ Verdict, detail string) {
 	isIncluded := site.State == evidence.Included
 	if isIncluded {
@@ -154,10 +160,9 @@ func (c comparison) judgeSite(site *evidence.SiteResult, statement *Statement) (
 	} else if len(statement.Packets) > 0 {
 		return c.judgeOmission(site, statement)
 	}
-	isNear := func(gap Period) bool { return c.isNearGather(statement, gap, gapMarginSeconds) }
 	switch {
-	case slices.ContainsFunc(statement.Gaps, isNear):
-		return VerdictUnconfirmed, "its audit log has a gap at the time of the query"
+	case c.hasGap(statement):
+		return VerdictUnconfirmed, gapDetail
 	case !isIncluded:
 		return VerdictConfirmed, ""
 	case len(statement.Packets) == 0:
@@ -196,6 +201,12 @@ func (c comparison) judgeOmission(site *evidence.SiteResult, statement *Statemen
 	case !slices.ContainsFunc(sendTimes, isInGather):
 		sentAt := time.Unix(sendTimes[0], 0).UTC().Format(time.RFC3339)
 		return VerdictNotIncluded, "the site sent its packet for another submission of the query id, at " + sentAt
+	case site.State == evidence.Refused && slices.ContainsFunc(statement.RefusalTimes, isInGather):
+		return VerdictNotIncluded, "the site refused one request of the query id, and sent its packet for another"
+	case slices.ContainsFunc(statement.SwitchTimes, isInGather):
+		return VerdictNotIncluded, "the site changed its evidence version, mode or definition during the query"
+	case c.hasGap(statement): // The lost rows can hold such a refusal or change.
+		return VerdictUnconfirmed, gapDetail
 	case site.State == evidence.Refused:
 		return VerdictDiscrepancy, fmt.Sprintf("the site sent a packet, but the answer lists it as refused (%s)", site.Reason)
 	}

@@ -92,10 +92,17 @@ func TestVerdicts(t *testing.T) {
 			hidePacket(s)
 			s.ReceivedAt, s.Packets[0].SendTimes = 600, []int64{sentAt + 600}
 		}},
-		"forged long after a gap": {VerdictDiscrepancy, "sent none", func(s *testSite) { s.Packets, s.Gaps = nil, []Period{{0, sentAt - 600}} }},
+		"hidden long after an import": {VerdictDiscrepancy, "abstained", func(s *testSite) { hidePacket(s); s.SwitchTimes = []int64{sentAt - 60} }},
+		"refusal listed as abstained": {VerdictDiscrepancy, "abstained", func(s *testSite) { hidePacket(s); s.RefusalTimes = []int64{sentAt} }},
+		"forged long after a gap":     {VerdictDiscrepancy, "sent none", func(s *testSite) { s.Packets, s.Gaps = nil, []Period{{0, sentAt - 600}} }},
 
-		"late":            {VerdictNotIncluded, "missing", listAs(evidence.Missing, evidence.ReasonLate)},
-		"duplicate":       {VerdictNotIncluded, "duplicate", listAs(evidence.Refused, evidence.ReasonDuplicate)},
+		"late":      {VerdictNotIncluded, "missing", listAs(evidence.Missing, evidence.ReasonLate)},
+		"duplicate": {VerdictNotIncluded, "duplicate", listAs(evidence.Refused, evidence.ReasonDuplicate)},
+		"refused copy": {VerdictNotIncluded, "refused one request", func(s *testSite) {
+			listAs(evidence.Refused, evidence.ReasonRequesterLimit)(s)
+			s.RefusalTimes = []int64{sentAt}
+		}},
+		"import":          {VerdictNotIncluded, "changed", func(s *testSite) { hidePacket(s); s.SwitchTimes = []int64{sentAt + 1} }},
 		"dropped section": {VerdictNotIncluded, "section", func(s *testSite) { s.Packet.Earlier = nil }},
 		"later repeat":    {VerdictNotIncluded, "another submission", func(s *testSite) { hidePacket(s); s.Packets[0].SendTimes[0] += 60 }},
 

@@ -42,6 +42,10 @@ type Statement struct {
 	Packets []SentPacket
 	// Gaps are the periods around Request.CreatedAt of which the log may lack rows.
 	Gaps []Period
+	// RefusalTimes are those at which the site refused a request of the query for its requester or budget. At SwitchTimes it changed
+	// its evidence version, mode or definition. Both are empty without Packets, and lack the time before network version 5.
+	RefusalTimes []int64 `cbor:",omitempty"`
+	SwitchTimes  []int64 `cbor:",omitempty"`
 }
 
 // Period includes both of its ends.

@@ -17,6 +17,8 @@ type SiteHealth struct {
 	IsDiskFailing, IsBudgetLow, IsBudgetSpent bool
 	// NeedsImport is set while the site sends no packet, because the active definition reads its export otherwise.
 	NeedsImport bool `cbor:",omitempty"`
+	// LacksDefinition is set while the site sends no packet, because it has failed to build its evidence under the active definition.
+	LacksDefinition bool `cbor:",omitempty"`
 }
 
 // SiteReport describes a site's upkeep. It stays at the relay, because no entry needs it for a query.

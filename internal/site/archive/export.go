@@ -71,7 +71,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 			if !filter.overlapsPeriod(event.MissingSince, event.Time) {
 				return ctx.Err()
 			}
-		case event.Kind == audit.KindSuspectedResume, !filter.overlapsPeriod(event.Time, event.Time),
+		case !event.Kind.IsExported(), !filter.overlapsPeriod(event.Time, event.Time),
 			filter.Requester != "" && !auth.MatchesRequester(event.Requester, auth.FoldRequester(filter.Requester)),
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()

@@ -57,10 +57,12 @@ func RotateBackups(ctx context.Context, cfg *config.Site, directory string, kept
 }
 
 // ReadLastBackupTime returns the zero time if data_dir records no backup.
-func ReadLastBackupTime(cfg *config.Site) time.Time {
+func ReadLastBackupTime(cfg *config.Site) (time.Time, error) {
 	info, err := os.Stat(filepath.Join(cfg.DataDir, datadir.LastBackupFileName))
-	if err != nil {
-		return time.Time{}
+	if errors.Is(err, fs.ErrNotExist) {
+		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, err
 	}
-	return info.ModTime()
+	return info.ModTime(), nil
 }

@@ -50,8 +50,13 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 	createdAt := time.Unix(request.CreatedAt, 0)
 	period := AuditFilter{Since: createdAt.Add(-maxClockOffset), Until: createdAt.Add(maxClockOffset)}
 	_, err = readAuditEvents(s.DataDirectory, s.IsAuditCurrent, func(event *audit.Event) error {
-		if event.Kind == audit.KindGap && period.overlapsPeriod(event.MissingSince, event.Time) {
+		switch {
+		case event.Kind == audit.KindGap && period.overlapsPeriod(event.MissingSince, event.Time):
 			statement.Gaps = append(statement.Gaps, attestation.Period{Start: event.MissingSince.Unix(), End: event.Time.Unix()})
+		case event.Kind == audit.KindSwitch && period.overlapsPeriod(event.Time, event.Time):
+			statement.SwitchTimes = append(statement.SwitchTimes, event.Time.Unix())
+		case event.Kind == audit.KindRefusal && event.QueryHash == request.QueryHash:
+			statement.RefusalTimes = append(statement.RefusalTimes, event.Time.Unix())
 		}
 		if event.QueryHash != request.QueryHash || event.Profile != request.ProfileKey {
 			return ctx.Err()
@@ -68,6 +73,9 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 	})
 	if err != nil {
 		return nil, err
+	}
+	if len(sendsByVersion) == 0 { // They only explain a packet that the answer lacks.
+		statement.SwitchTimes, statement.RefusalTimes = nil, nil
 	}
 	for _, number := range slices.Sorted(maps.Keys(sendsByVersion)) {
 		sends := sendsByVersion[number]

@@ -23,7 +23,15 @@ const (
 	KindGap     Kind = "gap"
 	// KindSuspectedResume is no row of the export, because every outage causes one.
 	KindSuspectedResume Kind = "suspected_resume"
+	// KindRefusal has only a time and a query hash, and KindSwitch only a time. Only attestations read them.
+	KindRefusal Kind = "refusal"
+	KindSwitch  Kind = "switch"
 )
+
+// IsExported reports whether an event of the kind is a row of the export.
+func (k Kind) IsExported() bool {
+	return k != KindSuspectedResume && k != KindRefusal && k != KindSwitch
+}
 
 // Release describes a packet and the profile that it answered.
 type Release struct {

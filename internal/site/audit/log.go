@@ -40,6 +40,8 @@ const (
 	tagLedgerStart
 	tagAttributedRestore // replaces tagRestore
 	tagSuspectedResume
+	tagRefusal
+	tagSwitch
 )
 
 // Reference is where a caller keeps a release's index in one Log's dictionary, and the
@@ -151,6 +153,18 @@ func (l *Log) RecordReplays(now time.Time, replays []Replay, getRelease func(ind
 func (l *Log) RecordAction(now time.Time, actor, action string) {
 	l.addRecord(now, varint.AppendBytes(varint.AppendBytes([]byte{tagAttributedAction}, actor), action))
 }
+
+// RecordRefusal records that the site refused a request of the query. It drops the record while the log has no room for a replay.
+func (l *Log) RecordRefusal(now time.Time, queryHash [16]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.buffer) < maxBufferSize {
+		l.addRecordLocked(now, append([]byte{tagRefusal}, queryHash[:]...))
+	}
+}
+
+// RecordSwitch records that the site began to serve another version, mode or definition.
+func (l *Log) RecordSwitch(now time.Time) { l.addRecord(now, []byte{tagSwitch}) }
 
 // RecordRestore records that actor restored the log from a backup.
 func (l *Log) RecordRestore(now time.Time, actor string) {

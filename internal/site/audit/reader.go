@@ -136,6 +136,10 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 			event.Kind = KindSuspectedResume
 			p.gaps.openInterruption(p.time)
 		}
+	case tagRefusal:
+		event.Kind, event.QueryHash = KindRefusal, readHash(reader)
+	case tagSwitch:
+		event.Kind = KindSwitch
 	case tagClose:
 		p.gaps.isRunOpen = false
 	default:

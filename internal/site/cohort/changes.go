@@ -1,5 +1,7 @@
 package cohort
 
+import "slices"
+
 // Changes counts how the patients of a table differ from the previous table's.
 type Changes struct {
 	Added     int `json:"added"`
@@ -60,6 +62,17 @@ func (t *Table) RestoreGenerations(earlier *Table) {
 		}
 	}
 	t.inheritGenerations(earlier)
+}
+
+// removeRetiredRows returns a copy of t in which no row of the class level counts for a therapy outside therapyIDs.
+func (t *Table) removeRetiredRows(therapyIDs []uint16) *Table {
+	kept := *t
+	for endpoint, rows := range t.EndpointRows {
+		kept.EndpointRows[endpoint] = slices.DeleteFunc(slices.Clone(rows), func(row Row) bool {
+			return row.GetListID() == 0 && !slices.Contains(therapyIDs, row.therapyID)
+		})
+	}
+	return &kept
 }
 
 // cutPatientRows appends to selected the counted rows of patient, the lowest patient that rows can hold.

@@ -155,6 +155,8 @@ type Table struct {
 	// CancerTypes lists the codes in use and their ancestors. Index 0 is "",
 	// which stands for any cancer type.
 	CancerTypes []string
+	// FirstCodes maps a code that has been renamed to the one under which the site first imported it.
+	FirstCodes map[string]string
 	// Lineages maps a cancer type to itself and its ancestors, ending with 0.
 	Lineages [][]uint16
 	// CriterionNames concatenates "GENE:variant" for each biomarker criterion;

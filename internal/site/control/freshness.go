@@ -35,14 +35,20 @@ type RefreshRecord struct {
 // Freshness says how current the site's data is. A field is zero if the event has not occurred.
 type Freshness struct {
 	// ImportedAt is the first import of the data in the newest loaded version.
-	ImportedAt  time.Time     `json:"imported_at,omitzero"`
-	BackedUpAt  time.Time     `json:"backed_up_at,omitzero"`
+	ImportedAt time.Time `json:"imported_at,omitzero"`
+	BackedUpAt time.Time `json:"backed_up_at,omitzero"`
+	// BackupError is set if BackedUpAt is unknown.
+	BackupError string        `json:"backup_error,omitempty"`
 	LastRefresh RefreshRecord `json:"last_refresh,omitzero"`
 }
 
 func (f *Freshness) printLines(printLine func(label, format string, values ...any)) {
 	printLine("Last new data", "%s", formatAge(f.ImportedAt))
-	printLine("Last backup", "%s", formatAge(f.BackedUpAt))
+	if f.BackupError != "" {
+		printLine("Last backup", "unknown: %s", f.BackupError)
+	} else {
+		printLine("Last backup", "%s", formatAge(f.BackedUpAt))
+	}
 	last := f.LastRefresh
 	if last.Result != "" {
 		printLine("Last refresh", "%s: %s; review items: %d", formatAge(last.StartedAt), last.Result, last.ReviewItemCount)

@@ -21,8 +21,10 @@ type Status struct {
 	AttachedStreamCount int     `json:"attached_stream_count"`
 	Budget              *Budget `json:"budget,omitempty"`
 	// ImportedPatientCount is the size of the newest version, which a paused site has not published.
-	ImportedPatientCount int      `json:"imported_patient_count"`
-	DeniedRequesters     []string `json:"denied_requesters,omitempty"`
+	ImportedPatientCount int `json:"imported_patient_count"`
+	// IsEvidenceKnown says that the site has read its newest version, or has found that it has none.
+	IsEvidenceKnown  bool     `json:"is_evidence_known"`
+	DeniedRequesters []string `json:"denied_requesters,omitempty"`
 	// Warnings name what the officer should review, such as an ignored configuration value.
 	Warnings []string `json:"warnings,omitempty"`
 	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
@@ -78,3 +80,6 @@ func (s *Status) WriteText(output io.Writer) {
 
 // HasReadStore reports whether s is that of a running site that has read its settings and budget from the store.
 func (s *Status) HasReadStore() bool { return s.Budget != nil }
+
+// HasSettings reports whether the policy, the withdrawals and the denials of s are known.
+func (s *Status) HasSettings() bool { return s.Floor > 0 }

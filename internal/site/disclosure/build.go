@@ -60,6 +60,8 @@ type BuildInput struct {
 	Definition *definition.Definition
 	// IsFormat3 selects cohort.BuildAsFormat3.
 	IsFormat3 bool
+	// HasRetirements selects cohort.BuildWithRetirements. The preceding release could not repeat such a rebuild.
+	HasRetirements bool
 	// OmitsSections selects evidence format 4, which a site writes before network version 4.
 	OmitsSections bool
 	// Key is the site's secret. It must be the same for every version.
@@ -146,7 +148,7 @@ func (d *Draft) ListPatients() iter.Seq2[uint64, []cohort.Course] {
 	return d.state.source.ListPatients()
 }
 
-// TakePreviousPatients returns the result of ListPatients for BuildInput.Previous, without reading its file again.
+// TakePreviousPatients returns the result of ListPatients for BuildInput.Previous, with current cancer types and without reading its file again.
 // It returns nil for a first version, and on every further call.
 func (d *Draft) TakePreviousPatients() iter.Seq2[uint64, []cohort.Course] {
 	source := d.previousSource
@@ -154,7 +156,7 @@ func (d *Draft) TakePreviousPatients() iter.Seq2[uint64, []cohort.Course] {
 		return nil
 	}
 	d.previousSource = nil
-	return source.ListPatients()
+	return source.RenameCancerTypes(d.input.Definition.Vocabulary).ListPatients()
 }
 
 // Summary holds the results of the methods of Version with the same names.
@@ -339,6 +341,8 @@ func (s *storedVersion) resolveTable(input *BuildInput, previousTable *cohort.Ta
 		buildTable = cohort.BuildAsFormat3
 	} else if input.OmitsSections {
 		buildTable = cohort.BuildWithoutTraits
+	} else if input.HasRetirements {
+		buildTable = cohort.BuildWithRetirements
 	}
 	if s.Table, s.Changes, err = buildTable(state.source, input.Definition, input.Key, previousTable); err != nil {
 		return err

@@ -52,7 +52,11 @@ func TestPacketsStayExactAndGuardedAcrossDefinitions(t *testing.T) {
 			t.Run(change+"/"+event, func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(4) {
-					checkBuildSteps(t, rand.New(rand.NewPCG(seed, 0)), definitions, strings.Fields("import:old rebuild:new "+steps))
+					allSteps := strings.Fields("import:old rebuild:new " + steps)
+					checkBuildSteps(t, rand.New(rand.NewPCG(seed, 0)), definitions, allSteps, false)
+					if seed < 2 && change != "renamed" {
+						checkBuildSteps(t, rand.New(rand.NewPCG(seed, 0)), definitions, allSteps, true)
+					}
 				}
 			})
 		}
@@ -60,13 +64,14 @@ func TestPacketsStayExactAndGuardedAcrossDefinitions(t *testing.T) {
 }
 
 // checkBuildSteps builds and audits one version per step, which has the form "action:definition".
-func checkBuildSteps(t *testing.T, random *rand.Rand, definitions map[string]*definition.Definition, steps []string) {
+func checkBuildSteps(t *testing.T, random *rand.Rand, definitions map[string]*definition.Definition, steps []string, hasRetirements bool) {
 	checker, courses := newReleaseChecker(t), generateCourses(random, 0, 40)
 	var version, parent *Version
 	var exports [][]cohort.Course
 	for index, step := range steps {
 		action, definitionName, _ := strings.Cut(step, ":")
 		input, build := BuildInput{Number: uint64(index + 1), Previous: version, Definition: definitions[definitionName], Key: testKey}, Rebuild
+		input.HasRetirements = hasRetirements && action != "import"
 		switch course := pickRandom(random, courses...); action {
 		case "import":
 			course.Therapy, course.Line = pickRandom(random, "platinum", "taxane"), 0

@@ -109,7 +109,7 @@ func (m *personModel) listExport() []cohort.Course {
 }
 
 func (m *personModel) buildNext(isImport bool, withdrawn ...uint64) {
-	input := BuildInput{Number: 1, Definition: m.definition, Key: testKey, Withdrawn: withdrawn}
+	input := BuildInput{Number: 1, Definition: m.definition, Key: testKey, Withdrawn: withdrawn, HasRetirements: true}
 	if m.version != nil {
 		input.Number, input.Previous, input.OpenEarlier = m.version.Number()+1, reopenVersion(m.t, m.version), newAncestorOpener(m.version)
 	}

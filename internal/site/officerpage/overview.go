@@ -34,7 +34,7 @@ func (p *page) writeOverview(w http.ResponseWriter, r *http.Request, statusCode 
 	}
 	p.writeDocument(w, r, statusCode, "Overview", noticeElements, newElement("div.columns",
 		newElement("div", newParticipationCard(r, &status), newBudgetCard(r, &status)),
-		newElement("div", newWithdrawalCard(r, &status), newDenialCard(r, status.DeniedRequesters))))
+		newElement("div", newWithdrawalCard(r, &status), newDenialCard(r, &status))))
 }
 
 func newParticipationCard(r *http.Request, status *control.Status) *html.Node {
@@ -47,12 +47,24 @@ func newParticipationCard(r *http.Request, status *control.Status) *html.Node {
 		state, form = "Not on the roster", newEnableForm(r, status)
 	case status.Problem != "":
 		state = "Not ready: " + status.Problem
+	case status.Mode == "":
+		state = "Unknown, because the site did not respond"
 	}
 	freshness := cmp.Or(status.Freshness, new(control.Freshness))
+	hasEvidence := status.IsEvidenceKnown
 	return newCard("Participation", attributes{"id", "participation"}, newElement("p.state", state),
-		newFacts("Imported patients", formatCount(status.ImportedPatientCount), "Smallest packet", fmt.Sprint(status.Floor, " patients"),
-			"Last new data", formatDate(freshness.ImportedAt), "Last backup", formatDate(freshness.BackedUpAt)),
+		newFacts("Imported patients", formatIfKnown(hasEvidence, formatCount(status.ImportedPatientCount)),
+			"Smallest packet", formatIfKnown(status.HasSettings(), fmt.Sprint(status.Floor, " patients")),
+			"Last new data", formatIfKnown(hasEvidence || !freshness.ImportedAt.IsZero(), formatDate(freshness.ImportedAt)),
+			"Last backup", formatIfKnown(status.Freshness != nil && freshness.BackupError == "", formatDate(freshness.BackedUpAt))),
 		includeIf(freshness.LastRefresh.Error != "", newNotice(notice{noticeCaution, "The last refresh failed: " + freshness.LastRefresh.Error})), form)
+}
+
+func formatIfKnown(isKnown bool, text string) string {
+	if !isKnown {
+		return "unknown"
+	}
+	return text
 }
 
 func formatDate(instant time.Time) string {
@@ -105,7 +117,7 @@ func newBudgetCard(r *http.Request, status *control.Status) *html.Node {
 
 func newWithdrawalCard(r *http.Request, status *control.Status) *html.Node {
 	return newCard("Withdraw patients", attributes{"id", "withdrawal"},
-		newFacts("Withdrawn so far", formatCount(status.WithdrawnCount)),
+		newFacts("Withdrawn so far", formatIfKnown(status.HasSettings(), formatCount(status.WithdrawnCount))),
 		newForm(r, "/withdraw",
 			newElement("label", "Patient ids as in the export, one per line",
 				newElement("textarea", attributes{"name", "patient_ids", "rows", "4", "required", "", "spellcheck", "false"}, r.PostForm.Get("patient_ids"))),
@@ -114,13 +126,14 @@ func newWithdrawalCard(r *http.Request, status *control.Status) *html.Node {
 			newHint("A withdrawn patient is in no later packet. Saved answers keep their counts."), newElement("button", "Withdraw")))
 }
 
-func newDenialCard(r *http.Request, deniedRequesters []string) *html.Node {
+func newDenialCard(r *http.Request, status *control.Status) *html.Node {
 	var rows [][]any
-	for _, requester := range deniedRequesters {
+	for _, requester := range status.DeniedRequesters {
 		rows = append(rows, []any{requester, newForm(r, "/allow", newHiddenField("denied", requester), newElement("button", "Allow"))})
 	}
 	return newCard("Denied requesters", attributes{"id", "denials"},
-		includeIf(len(rows) == 0, newElement("p", "Nobody is denied.")), includeIf(len(rows) > 0, newTable([]string{"Requester", ""}, rows)),
+		includeIf(!status.HasSettings(), newElement("p", "The denials are unknown until the site reaches the network's store.")),
+		includeIf(status.HasSettings() && len(rows) == 0, newElement("p", "Nobody is denied.")), includeIf(len(rows) > 0, newTable([]string{"Requester", ""}, rows)),
 		newForm(r, "/deny", newField("HOSPITAL/SUBJECT, or a whole HOSPITAL", "Deny", "name", "requester", "type", "text", "required", "", "value", r.PostForm.Get("requester")),
 			newElement("p.hint", "This site refuses every query of a denied requester. The ", newElement("a", attributes{"href", "/summary"}, "monthly summary"), " lists who has asked.")))
 }

@@ -13,6 +13,9 @@ import (
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
+// retirementsNetworkVersion is the network version from which a rebuild has disclosure.BuildInput.HasRetirements.
+const retirementsNetworkVersion = 5
+
 // ErrNotReproducible means that the logged rebuilds do not lead from the version on disk to the published one.
 var ErrNotReproducible = errors.New("the published evidence version is no rebuild of the one on disk")
 
@@ -43,6 +46,7 @@ func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *con
 			return isExcluded
 		})
 		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: selectFileFormat(previous.Version)}
+		rebuild.HasRetirements = config.GetNetworkVersion() >= retirementsNetworkVersion
 		var reverted *disclosure.Version
 		if number := previous.Head.PairedNumber; number != 0 && previous.Head.Rules == rebuild.Rules {
 			parent, err := v.openUnlessLost(number) // Without it, the rebuild only charges more.
@@ -79,7 +83,7 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 	defer lowerGCPercent()()
 	head := previous.Head
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)
-	input.Reverted, input.IsFormat3 = reverted, rebuild.FileFormat == 0
+	input.Reverted, input.IsFormat3, input.HasRetirements = reverted, rebuild.FileFormat == 0, rebuild.HasRetirements
 	input.OmitsSections = rebuild.FileFormat <= disclosure.FileFormatWithoutSections
 	version, err := disclosure.Rebuild(input)
 	if err != nil {

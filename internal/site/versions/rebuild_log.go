@@ -38,6 +38,8 @@ type Rebuild struct {
 	// FileFormat is the evidence format of the rebuild. The release with format 3 left it 0,
 	// and after a downgrade also drops it from the earlier entries.
 	FileFormat int `cbor:",omitempty"`
+	// HasRetirements is that of disclosure.BuildInput.
+	HasRetirements bool `cbor:",omitempty"`
 }
 
 // formatChunkKey names chunk index of a definition's files.

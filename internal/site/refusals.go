@@ -1,0 +1,26 @@
+package site
+
+import (
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// Two requests with one query id can get different replies: they can have different requesters, or arrive before and after a
+// payment, a pause or an import. The audit log records what shows that, so that an attestation does not blame a coordinator.
+
+// refusalRecordsNetworkVersion is the network version from which the audit log has those records, which the preceding release cannot read.
+const refusalRecordsNetworkVersion = 5
+
+// recordRefusal precedes a refusal that depends on the requester or the budget.
+func (r *responder) recordRefusal(queryHash wire.QueryHash) {
+	if config.GetNetworkVersion() >= refusalRecordsNetworkVersion {
+		r.auditLog.RecordRefusal(r.getTime(), queryHash)
+	}
+}
+
+// recordSwitch follows a change of the served version, mode or definition.
+func (r *responder) recordSwitch() {
+	if config.GetNetworkVersion() >= refusalRecordsNetworkVersion {
+		r.auditLog.RecordSwitch(r.getTime())
+	}
+}
