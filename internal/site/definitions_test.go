@@ -154,3 +154,60 @@ func TestStartingSiteAnswersBeforeItBuildsTheNextDefinition(t *testing.T) {
 	n.sendCommand(control.Command{})
 	n.requestPacket(proposed, 0, 20)
 }
+
+func TestRevertOverSeveralDefinitionsRestoresThePaidPackets(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(6) + fmt.Sprintf("%s,LUAD,IV,1,taxane,PR,TP53:R100H\n", getPatientID(0, 0)))
+	n.startSite()
+	expected := n.requestPacket(n.activateTherapies("platinum\ntaxane\n", ""), 0, 6)
+	n.activateTherapies("platinum\n", "")
+	n.activateTherapies("platinum\nanti_pd1\n", "")
+	require.Equal(t, n.requestPacket(n.activateTherapies("platinum\ntaxane\n", ""), 0, 6).ReleaseID, expected.ReleaseID)
+}
+
+func TestRetiredTherapyLeavesOtherPacketsPaid(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(6) + fmt.Sprintf("%s,COAD,IV,2,taxane,PR,\n", getPatientID(0, 0)))
+	n.startSite()
+	expected := n.expectPatientCount(getGroupKey(0), 6)
+	require.Equal(t, n.requestPacket(n.activateTherapies("platinum\n", ""), 0, 6).ReleaseID, expected.ReleaseID)
+}
+
+// activateLungTypes defines an OncoTree whose only types below NSCLC are children, in JSON.
+func (n *testNetwork) activateLungTypes(children string) *definitions.Loaded {
+	path := filepath.Join(n.t.TempDir(), "oncotree.json")
+	require.NoError(n.t, os.WriteFile(path, []byte(`{"TISSUE":{"children":{"LUNG":{"children":{"NSCLC":{"children":{`+children+`}}}}}}}`), 0o600))
+	return n.activateDefinition(&config.Network{OncoTreeFile: path})
+}
+
+func TestRenamedCancerCodeLeavesPacketsPaid(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	expected := n.expectPatientCount(getGroupKey(0), 20)
+	request := testRequest{profileKey: "NEW|TP53:R100H||", definition: n.activateLungTypes(`"NEW":{"history":["LUAD"]}`).ID}
+	for range 2 {
+		require.Equal(t, n.importCases(formatCases(20)).Changes.Unchanged, 20)
+		require.Equal(t, n.awaitReply(n.startRequest(request)).Packet.ReleaseID, expected.ReleaseID)
+	}
+	// The site cannot tell whether a code without a history replaces its own.
+	request = testRequest{profileKey: "OTHER|||", definition: n.activateLungTypes(`"OTHER":{}`).ID}
+	s.waitForProblem("NEW")
+	require.Equal(t, n.awaitReply(n.startRequest(request)).State, evidence.Missing)
+}
+
+func TestSiteWithoutTheActiveDefinitionIsNotReady(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	require.NoError(t, os.MkdirAll(n.getSecondVersionPath()+"/obstacle", 0o700))
+	n.proposeTherapies("platinum\n")
+	require.NoError(t, s.checkReadiness())
+	n.advanceDefinition()
+	_, _ = control.SendCommand(t.Context(), n.cfg, control.Command{}) // The rebuild fails.
+	require.ErrorContains(t, s.checkReadiness(), "no evidence version under the network's definition")
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -309,5 +310,21 @@ func TestInvalidFormChangesNothingAndKeepsTheInput(t *testing.T) {
 	}
 	if after := readStatus(); after != before {
 		t.Errorf("the status changed from %s to %s", before, after)
+	}
+}
+
+func TestPageShowsUnreadSettingsAsUnknown(t *testing.T) {
+	n := newPageNetwork(t)
+	n.importCases(formatCases(6))
+	n.store.SetFailure(errors.New("no quorum"))
+	n.launchSite(n.cfg, nil)
+	require.WaitUntil(t, testTimeout, "the page is served", func() bool {
+		conn, err := net.Dial("tcp", n.cfg.OfficerPage.Address)
+		return err == nil && conn.Close() == nil
+	})
+	n.provider.QueueUser(newOfficer())
+	_, body := n.newClient().sendRequest(http.MethodGet, "/auth/login", nil)
+	if !strings.Contains(body, "The denials are unknown") || strings.Contains(body, "Nobody is denied") || strings.Contains(body, ">0") {
+		t.Errorf("the page shows an unknown value as none or 0:\n%s", body)
 	}
 }

@@ -37,7 +37,7 @@ func describeUnreadFindings(version *disclosure.Version, definition *definition.
 		}
 	}
 	addWarning(terms.Findings, "the imported findings of %s match no profile; name each symbol's gene under [genes] in the mapping file, and import again")
-	addWarning(terms.CancerTypes, "the vocabulary lacks the imported cancer types %s, whose patients match only the wider types; give them current codes, and import again")
+	addWarning(terms.CancerTypes, "the vocabulary lacks the imported cancer types %s, so the site counts as missing; give them current codes, and import again")
 	if terms.RowCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("the last import left out all or part of %d rows that the current definition may read; import again", terms.RowCount))
 	}

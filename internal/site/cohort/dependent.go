@@ -66,14 +66,21 @@ func (s *Source) FindChangedTerms(definition *definition.Definition) (terms []st
 			terms = append(terms, dropped.UnreadGenes...)
 		}
 	}
-	if terms == nil {
+	// Without a successor, the patients of a code would be absent from the type that replaces it.
+	lostTypes := slices.DeleteFunc(slices.Clone(s.CancerTypes), func(code string) bool {
+		return code == "" || definition.Vocabulary.Lineage(findSuccessor(definition.Vocabulary, code)) != nil
+	})
+	if terms = append(terms, lostTypes...); terms == nil {
 		return nil, 0
 	}
 	hasChangedGene := func(finding profile.Biomarker) bool {
 		return slices.ContainsFunc(changedGenes, func(gene string) bool { return finding.Gene == gene || strings.Contains(finding.Variant, gene) })
 	}
+	isChanged := func(course Course) bool {
+		return slices.Contains(lostTypes, course.CancerType) || slices.ContainsFunc(course.Biomarkers, hasChangedGene)
+	}
 	for _, courses := range s.ListPatients() {
-		if slices.ContainsFunc(courses, func(course Course) bool { return slices.ContainsFunc(course.Biomarkers, hasChangedGene) }) {
+		if slices.ContainsFunc(courses, isChanged) {
 			patientCount++
 		}
 	}

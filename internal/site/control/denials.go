@@ -7,15 +7,12 @@ import (
 	"unicode"
 
 	"tolvera.example/oncopool/internal/identity/auth"
-	"tolvera.example/oncopool/internal/platform/config"
 )
 
 const (
 	// maxDeniedCount and maxRequesterLength bound the size of the settings and the check of each request.
 	maxDeniedCount     = 200
 	maxRequesterLength = 400
-	// denialNetworkVersion is the first network version that no release without Settings.Denied can join.
-	denialNetworkVersion = 4
 )
 
 // Denials holds the requesters that the site refuses, as sorted results of auth.FoldRequester. "HOSPITAL/" is a whole hospital.
@@ -38,9 +35,6 @@ func (d Denials) update(denied, allowed []string) Denials {
 }
 
 func validateDenials(denied, allowed []string) error {
-	if version := config.GetNetworkVersion(); len(denied) > 0 && version < denialNetworkVersion {
-		return fmt.Errorf("a denial needs network version %d, because an earlier release would drop it; the network has version %d", denialNetworkVersion, version)
-	}
 	for _, requester := range slices.Concat(denied, allowed) {
 		hospital, _, _ := strings.Cut(auth.FoldRequester(requester), "/")
 		if hospital == "" || len(requester) > maxRequesterLength || strings.ContainsFunc(requester, unicode.IsControl) {

@@ -154,7 +154,12 @@ type BuildRules struct {
 
 // ComputeRules returns the rules that a served version must have been built under.
 func (s *Settings) ComputeRules(cfg *config.Site) BuildRules {
-	return BuildRules{s.GetFloor(cfg), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
+	return NewBuildRules(s.GetFloor(cfg), s.NoiseVariance, s.Withdrawn)
+}
+
+// NewBuildRules takes the sorted pseudonyms of the withdrawn patients.
+func NewBuildRules(floor int, noiseVariance int32, withdrawn []uint64) BuildRules {
+	return BuildRules{floor, noiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(withdrawn)))}
 }
 
 // ReadLocalSettings returns the copy of the settings in data_dir, which is zero if there is none.

@@ -14,7 +14,6 @@ import (
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -54,15 +53,15 @@ type BuildInput struct {
 	// OpenEarlier returns a version that Previous was built on. A build needs it only after a merge of two imported ids.
 	// It returns nil to go without a lost version. An import then leaves that version's releases as they are, and a rebuild leaves them to the next build.
 	OpenEarlier func(number uint64) (*Version, error)
-	// Reverted is nil, or the parent of Previous if the two differ only in their definition, and Definition is the parent's again.
-	// Rebuild then continues the parent's rows and decisions, which the history of Previous contains, so its packets stay paid.
+	// Reverted is nil, or an ancestor of Previous that has Definition, and after which only the definition has changed.
+	// Rebuild then continues its rows and decisions, which the history of Previous contains, so its packets stay paid.
 	Reverted   *Version
 	Definition *definition.Definition
 	// IsFormat3 selects cohort.BuildAsFormat3.
 	IsFormat3 bool
 	// HasRetirements selects cohort.BuildWithRetirements. The preceding release could not repeat such a rebuild.
 	HasRetirements bool
-	// OmitsSections selects evidence format 4, which a site writes before network version 4.
+	// OmitsSections selects evidence format 4, for the repeat of a rebuild from before network version 4.
 	OmitsSections bool
 	// Key is the site's secret. It must be the same for every version.
 	Key    []byte
@@ -129,7 +128,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		return nil, err
 	}
 	d.state.source.DefinitionDependentRowCount, d.state.source.DependentTerms = input.DefinitionDependentRowCount, input.DependentTerms
-	d.state.source.ExcludesSecondTargets = config.GetNetworkVersion() >= 3
+	d.state.source.ExcludesSecondTargets = true
 	if d.previousTable != nil {
 		d.stored.Links = appendLinks(d.stored.Links, links, d.state.source.Pseudonyms, d.previousTable)
 	}

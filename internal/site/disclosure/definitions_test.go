@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -45,6 +46,7 @@ func TestPacketsStayExactAndGuardedAcrossDefinitions(t *testing.T) {
 		for event, steps := range map[string]string{
 			"revert":       "rebuild:old rebuild:new",
 			"cancellation": "revert:old revert:new revert:old import:old rebuild:new revert:old withdraw:old import:old",
+			"later revert": "rebuild:new restore:old rebuild:new",
 			"withdrawal":   "withdraw:old rebuild:new",
 			"import":       "import:old rebuild:new",
 			"later builds": "import:new withdraw:new import:new",
@@ -66,7 +68,7 @@ func TestPacketsStayExactAndGuardedAcrossDefinitions(t *testing.T) {
 // checkBuildSteps builds and audits one version per step, which has the form "action:definition".
 func checkBuildSteps(t *testing.T, random *rand.Rand, definitions map[string]*definition.Definition, steps []string, hasRetirements bool) {
 	checker, courses := newReleaseChecker(t), generateCourses(random, 0, 40)
-	var version, parent *Version
+	var version, parent, first *Version
 	var exports [][]cohort.Course
 	for index, step := range steps {
 		action, definitionName, _ := strings.Cut(step, ":")
@@ -80,12 +82,14 @@ func checkBuildSteps(t *testing.T, random *rand.Rand, definitions map[string]*de
 			input.Courses, build = courses, Build
 		case "revert":
 			input.Reverted = reopenVersion(t, parent)
+		case "restore":
+			input.Reverted = reopenVersion(t, first)
 		case "withdraw":
 			courses = slices.DeleteFunc(slices.Clone(courses), func(other cohort.Course) bool { return other.PatientID == course.PatientID })
 			input.Withdrawn = []uint64{GetPseudonym(testKey, course.PatientID)}
 		}
 		parent, version, exports = version, require.Value(build(input)), append(exports, courses)
-		if action == "revert" {
+		if first = cmp.Or(first, version); input.Reverted != nil {
 			requireSamePackets(t, input.Reverted, version, courses)
 		}
 		checker.addVersionUnder(input.Definition, version, exports)

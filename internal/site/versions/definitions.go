@@ -10,7 +10,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
-	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 // savedDefinitions is the copy in data_dir from which an import learns the network's definition.
@@ -58,9 +57,7 @@ func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Se
 }
 
 // NeedsSections reports whether a rebuild would let the version send the sections of a packet.
-func (l *Loaded) NeedsSections() bool {
-	return !l.HasSections() && selectFileFormat(l.Version) > disclosure.FileFormatWithoutSections
-}
+func (l *Loaded) NeedsSections() bool { return !l.HasSections() }
 
 // AddSections returns a successor of loaded with sections, which sends the same totals under the active definition.
 func (v *Store) AddSections(ctx context.Context, loaded *Loaded, current *control.Settings, active *definitions.Loaded) (*Loaded, error) {

@@ -172,7 +172,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if errors.Is(statusErr, control.ErrUnreachable) && !options.IsDryRun {
 		return nil, statusErr
 	}
-	if isRunning := statusErr == nil || status.Mode != ""; isRunning && status.EvidenceFormat < selectFileFormat(nil) && !options.IsDryRun {
+	if isRunning := statusErr == nil || status.Mode != ""; isRunning && status.EvidenceFormat < disclosure.FileFormat && !options.IsDryRun {
 		return nil, errors.New("the running site is an earlier release, which cannot read this one's evidence; restart it, and then import")
 	}
 	lock, err := LockImports(ctx, versions.cfg)

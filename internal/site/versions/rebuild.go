@@ -45,19 +45,44 @@ func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *con
 			_, isExcluded := slices.BinarySearch(previous.ListWithdrawn(), pseudonym)
 			return isExcluded
 		})
-		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: selectFileFormat(previous.Version)}
+		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}
 		rebuild.HasRetirements = config.GetNetworkVersion() >= retirementsNetworkVersion
-		var reverted *disclosure.Version
-		if number := previous.Head.PairedNumber; number != 0 && previous.Head.Rules == rebuild.Rules {
-			parent, err := v.openUnlessLost(number) // Without it, the rebuild only charges more.
-			if err != nil {
-				return nil, err
-			} else if parent != nil && parent.CanServe(v.getDefinitionDigest()) {
-				reverted, rebuild.RevertedNumber = parent, number
-			}
+		reverted, err := v.findRevertedVersion(&previous.Head, rebuild.Rules)
+		if err != nil {
+			return nil, err
+		} else if reverted != nil {
+			rebuild.RevertedNumber = reverted.Number()
 		}
 		return v.applyRebuild(previous, reverted, rebuild, v.readDefinitionFiles())
 	})
+}
+
+// findRevertedVersion returns the disclosure.BuildInput.Reverted of a successor of head under rules, or nil. Without a lost one, the rebuild only charges more.
+func (v *Store) findRevertedVersion(head *Head, rules control.BuildRules) (*disclosure.Version, error) {
+	if head.PairedNumber == 0 || head.Rules != rules {
+		return nil, nil
+	}
+	rebuilds := head.mergeRebuildLogs().Rebuilds
+	for number := head.PairedNumber; ; number-- {
+		// An import has no entry, and neither do the versions before it.
+		index := slices.IndexFunc(rebuilds, func(r Rebuild) bool { return r.Name.Number == number })
+		if index >= 0 && rebuilds[index].Rules != rules {
+			return nil, nil
+		} else if index >= 0 && number != head.PairedNumber && rebuilds[index].Definition.ID != v.definitionKey.ID {
+			continue
+		}
+		version, err := v.openUnlessLost(number)
+		if version != nil && version.CanServe(v.getDefinitionDigest()) && (number == head.PairedNumber || version.HasSections() && hasRules(version, rules)) {
+			return version, nil
+		} else if err != nil || index < 0 {
+			return nil, err
+		}
+	}
+}
+
+func hasRules(version *disclosure.Version, rules control.BuildRules) bool {
+	policy := version.Policy()
+	return control.NewBuildRules(policy.Floor, policy.NoiseVariance, version.ListWithdrawn()) == rules
 }
 
 // replaceNewest calls build with the newest version on disk, under the import lock. If that

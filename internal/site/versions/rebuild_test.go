@@ -55,8 +55,8 @@ func TestRebuildIsRepeatedByTheRulesOfItsRelease(t *testing.T) {
 	if isInRepeated, isInNext := hasPacket(repeated.Version, "KIT:exon11"), hasPacket(next.Version, "KIT:exon11"); isInRepeated || !isInNext {
 		t.Errorf("the deletion is in exon 11: %t in the repeated rebuild and %t in the next, expected false and true", isInRepeated, isInNext)
 	}
-	if rebuilds := next.Head.RebuildLog.Rebuilds; len(rebuilds) != 2 || rebuilds[0].FileFormat != 0 || rebuilds[1].FileFormat != disclosure.FileFormatWithoutSections {
-		t.Errorf("the log is %+v, expected the file formats 0 and %d", rebuilds, disclosure.FileFormatWithoutSections)
+	if rebuilds := next.Head.RebuildLog.Rebuilds; len(rebuilds) != 2 || rebuilds[0].FileFormat != 0 || rebuilds[1].FileFormat != disclosure.FileFormat {
+		t.Errorf("the log is %+v, expected the file formats 0 and %d", rebuilds, disclosure.FileFormat)
 	}
 }
 

@@ -195,21 +195,10 @@ func LockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
 	return lock, nil
 }
 
-// sectionsNetworkVersion is the network version from which a site builds versions with sections.
-const sectionsNetworkVersion = 4
-
-// selectFileFormat returns the evidence format of the successor of previous, which can be nil.
-func selectFileFormat(previous *disclosure.Version) int {
-	if config.GetNetworkVersion() >= sectionsNetworkVersion || previous != nil && previous.HasSections() {
-		return disclosure.FileFormat
-	}
-	return disclosure.FileFormatWithoutSections
-}
-
 // newBuildInput returns the input, without courses, of the version that follows head.
 func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules control.BuildRules, withdrawn []uint64) disclosure.BuildInput {
 	input := disclosure.BuildInput{
-		Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn, OmitsSections: selectFileFormat(previous) < disclosure.FileFormat,
+		Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn,
 		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, OpenEarlier: v.openUnlessLost,
 	}
 	for _, name := range head.Lineage {

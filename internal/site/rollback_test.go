@@ -1,0 +1,155 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// copyStore returns a function that puts the present registers back, and marks the store as restored.
+func (n *testNetwork) copyStore() (restore func()) {
+	ctx, copies := n.t.Context(), map[string][]byte{}
+	for _, key := range require.Value(n.store.ListRegisters(ctx, "")) {
+		copies[key] = require.Value(n.store.ReadRegister(ctx, key)).Data
+	}
+	copies[kv.RestoreKey] = []byte{1}
+	return func() {
+		for key, data := range copies {
+			require.Value(kv.UpdateRegister(ctx, n.store, key, func([]byte) ([]byte, error) { return data, nil }))
+		}
+	}
+}
+
+func TestSiteStartsPausedOnlyIfItsDiskAndTheStoreWentBack(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isStoreRestored, runsBetween, isSiteRestored, expectsDoubt bool }{
+		"the store": {isStoreRestored: true}, "the site": {isSiteRestored: true},
+		"both in turn": {isStoreRestored: true, runsBetween: true, isSiteRestored: true},
+		"both at once": {isStoreRestored: true, isSiteRestored: true, expectsDoubt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			n.importCases(formatCases(20))
+			s := n.startSite()
+			backupPath, restoreStore := n.writeBackup(), n.copyStore()
+			withdraw := func() { require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false)) }
+			withdraw()
+			if s.stop(); test.isStoreRestored {
+				restoreStore()
+			}
+			if test.runsBetween {
+				n.startSite().stop()
+			}
+			if test.isSiteRestored {
+				n.restoreSnapshot("")
+				require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+			}
+			if s = n.launchSite(n.cfg, nil); test.expectsDoubt {
+				s.waitForProblem("Repeat the imports, withdrawals")
+				s.crash()
+				s = n.launchSite(n.cfg, nil)
+				s.waitUntilAttached()
+				n.expectPausedReply()
+				_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+				require.ErrorContains(t, err, "budget --limit")
+				withdraw()
+				n.sendCommand(control.Command{Mode: control.ModeEnabled, BudgetLimit: new(uint64(100))})
+			}
+			s.waitUntilReady()
+			n.expectPatientCount(getGroupKey(0), 17)
+		})
+	}
+}
+
+func TestOldDiskDoesNotUndoAnUnpublishedImport(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"paused": false, "stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			n.importCases(formatCases(40, 4))
+			s := n.startSite()
+			backupPath := n.writeBackup()
+			if isStopped {
+				s.stop()
+			} else {
+				n.sendCommand(control.Command{Mode: control.ModePaused})
+			}
+			require.Value(n.tryImportWithBounds(s, formatCases(40)))
+			s.stop()
+			n.restoreSnapshot("")
+			require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+			s = n.launchSite(n.cfg, nil)
+			s.getBudget()
+			_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+			require.ErrorContains(t, err, "repeat that import")
+			n.importCases(formatCases(40))
+			s.waitUntilReady()
+			n.expectPatientCount(getGroupKey(1), 0)
+		})
+	}
+}
+
+func TestImportFailsWhileARunningSiteServesTheEarlierVersion(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40, 4))
+	n.startSite()
+	n.store.SetFailure(errors.New("no quorum"))
+	_, err := n.tryImport(formatCases(40), versions.ImportOptions{RegisterBounds: func(context.Context) error { return nil }})
+	require.Equal(t, errors.Is(err, versions.ErrUnregistered), true)
+}
+
+func TestPendingPauseStopsAPublication(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	// The pause arrives after the reconciliation has read the settings, and before it publishes the import.
+	var isStored atomic.Bool
+	paused := make(chan error, 1)
+	n.interceptCall.Store(new(func(_ string, call transport.Call, _ []byte, execute func()) {
+		if call.Kind != wire.KindReadRegistration || !isStored.CompareAndSwap(true, false) {
+			execute()
+			return
+		}
+		go func() {
+			_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused})
+			paused <- err
+		}()
+		require.WaitUntil(t, testTimeout, "the pause is pending", func() bool {
+			err := s.checkReadiness()
+			return err != nil && strings.Contains(err.Error(), "paused")
+		})
+		execute()
+	}))
+	require.Value(n.tryImport(formatCases(40, 4), versions.ImportOptions{OnStage: func(name string) { isStored.Store(name == "publishing") }}))
+	require.NoError(t, <-paused)
+	require.Equal(t, n.readRegistration().EvidenceVersion, 1)
+}
+
+func TestBackupKeepsAFileUnderAnotherSecret(t *testing.T) {
+	t.Parallel()
+	original, n := newTestNetwork(t), newTestNetwork(t)
+	original.importCases(formatCases(20))
+	n.importCases(formatCases(20))
+	directory := t.TempDir()
+	path := require.Value(archive.RotateBackups(t.Context(), original.cfg, directory, 1, nil))
+	_, err := archive.Backup(t.Context(), n.cfg, path, nil)
+	require.ErrorContains(t, err, "not the original")
+	require.Value(archive.RotateBackups(t.Context(), n.cfg, directory, 1, nil))
+	require.Equal(t, require.Value(os.ReadDir(directory))[0].Name(), filepath.Base(path))
+}
