@@ -23,8 +23,6 @@ type localPause struct {
 	fileMutex sync.Mutex
 	// unloggedAction is nil, or a pause whose audit row data_dir could not take.
 	unloggedAction atomic.Pointer[control.UnloggedAction]
-	// isWitnessChecked is set once pauseIfStateIsLost has passed. reconcileMutex guards both fields.
-	isWitnessChecked, hasWitness bool
 }
 
 func loadLocalPause(cfg *config.Site) (*localPause, error) {
@@ -42,32 +40,6 @@ func loadLocalPause(cfg *config.Site) (*localPause, error) {
 		pause.paths = append(pause.paths, path)
 	}
 	return pause, nil
-}
-
-// pauseIfStateIsLost pauses a site whose credentials_dir has been replaced, since the lost one may have held a pending pause.
-func (s *site) pauseIfStateIsLost(hadWitness bool) error {
-	if s.cfg.CredentialsDir == "" || s.pause.isWitnessChecked {
-		return nil
-	}
-	path := filepath.Join(s.cfg.CredentialsDir, datadir.PauseWitnessFileName)
-	exists, err := durable.FileExists(path)
-	if err != nil {
-		return err
-	}
-	s.pause.isWitnessChecked = true
-	if hadWitness && !exists {
-		s.logger.Warn("the site is paused, because credentials_dir is new and the earlier one may have held a pause; run `oncopool site enable` to answer again")
-		s.pause.requestCount.Add(1)
-		err = s.pause.syncMarker() // The pause must be durable before the witness is.
-	}
-	if err == nil && (!hadWitness || !exists) { // The settings name only a witness that is synced.
-		err = durable.CreateMarker(path)
-	}
-	s.pause.hasWitness = err == nil
-	if err != nil {
-		s.logger.Warn("credentials_dir cannot hold a pause", "error", err)
-	}
-	return nil
 }
 
 func (p *localPause) isPending() bool { return p.savedCount.Load() < p.requestCount.Load() }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -91,5 +92,28 @@ func TestPauseWithoutTheStoreSurvivesTheLossOfTheDataDirectory(t *testing.T) {
 		if !isPausedAfterLostDataDirectory(t, areCredentialsLost) {
 			t.Errorf("areCredentialsLost=%t: the restored site answers, expected a pause", areCredentialsLost)
 		}
+	}
+}
+
+func TestPauseWithoutTheStoreSurvivesOldCopiesOfBothDirectories(t *testing.T) {
+	t.Parallel()
+	for _, isPaused := range []bool{false, true} {
+		n := newTestNetwork(t)
+		n.cfg.CredentialsDir = t.TempDir()
+		n.importCases(formatCases(40))
+		n.startSite().stop()
+		snapshot, credentialsCopy := n.takeSnapshot(), t.TempDir()
+		require.NoError(t, os.CopyFS(credentialsCopy, os.DirFS(n.cfg.CredentialsDir)))
+		s := n.startSite()
+		if n.sendCommand(control.Command{}); isPaused {
+			n.store.SetFailure(errors.New("no quorum"))
+			n.sendCommand(control.Command{Mode: control.ModePaused})
+		}
+		s.stop()
+		n.store.SetFailure(nil)
+		n.restoreSnapshot(snapshot)
+		n.cfg.CredentialsDir = credentialsCopy
+		n.launchSite(n.cfg, nil).waitUntilAttached()
+		require.Equal(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, isPaused)
 	}
 }

@@ -101,8 +101,8 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		if err = s.publish(ctx); err != nil && change != nil {
 			err = fmt.Errorf("the settings are saved, but the site could not publish under them: %w", err)
 		}
-		if logErr := s.recordUnloggedActions(ctx); logErr != nil {
-			s.logger.Warn("the store keeps the officer's actions that the audit log lacks", "error", logErr)
+		if laterErr := errors.Join(s.recordUnloggedActions(ctx), s.advanceWitness(ctx)); laterErr != nil && ctx.Err() == nil {
+			s.logger.Warn("the unlogged actions or the pause witness were not updated; a later reconciliation retries", "error", laterErr)
 		}
 	}
 	if errors.Is(err, ledger.ErrFenced) {
@@ -170,10 +170,10 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	merged := control.MergeSettings(stored, s.settings)
 	merged.RetainPolicy(s.cfg)
 	s.allowanceClock.Advance(&merged.Allowance, s.getUptime())
-	if err := errors.Join(s.pauseIfStateIsLost(merged.HasPauseWitness), s.checkDiskHistory(ctx, &stored, &merged)); err != nil {
+	if err := errors.Join(s.pauseIfStateIsLost(&merged), s.checkDiskHistory(ctx, &stored, &merged)); err != nil {
 		return err
 	}
-	merged.HasPauseWitness = merged.HasPauseWitness || s.pause.hasWitness
+	merged.HasPauseWitness = merged.HasPauseWitness || s.witness.exists
 	if merged.IsEqual(&stored) {
 		s.applySettings(merged)
 	} else if err := s.swapSettings(ctx, merged); err != nil { // the configuration is stricter, or the store was restored

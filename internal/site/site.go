@@ -104,6 +104,7 @@ type site struct {
 	lastSequence          uint64
 	isRegistrationInDoubt bool
 	excess                boundExcess
+	witness               pauseWitness
 	allowanceClock        control.AllowanceClock
 }
 
@@ -274,6 +275,9 @@ func (s *site) returnBlock(ctx context.Context) {
 		s.streams.waitUntil(ctx.Done(), func() bool { return len(s.streams.open) == 0 })
 		cancel()
 	}()
+	if s.pause.isPending() && s.savePauseAlone(ctx) != nil { // A returned block says that the store lacks no pause.
+		return
+	}
 	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for {
 		err := s.ledger.Close(ctx)

@@ -72,6 +72,8 @@ type Settings struct {
 	AreWithdrawalsChecked bool `cbor:",omitempty"`
 	// HasPauseWitness says that credentials_dir has had datadir.PauseWitnessFileName, so its absence shows a loss of that directory.
 	HasPauseWitness bool `cbor:",omitempty"`
+	// WitnessCount is at most the count in that file, unless credentials_dir has gone back.
+	WitnessCount uint64 `cbor:",omitempty"`
 	// IsGrowthConfirmed says that the officer has confirmed that the default limit rises with each imported patient.
 	IsGrowthConfirmed bool      `cbor:",omitempty"`
 	Allowance         Allowance `cbor:",omitzero"`
@@ -96,6 +98,7 @@ func MergeSettings(stored, local Settings) Settings {
 	if local.Revision == stored.Revision { // RetainPolicy may have lowered the local one
 		merged.BudgetLimit = selectLowerLimit(stored.BudgetLimit, local.BudgetLimit)
 	}
+	merged.WitnessCount = max(stored.WitnessCount, local.WitnessCount)
 	merged.HasPauseWitness = stored.HasPauseWitness || local.HasPauseWitness
 	if stored.Imported.Number > merged.Imported.Number { // An import at a stopped site keeps the revision.
 		merged.Imported = stored.Imported

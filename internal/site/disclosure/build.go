@@ -336,11 +336,12 @@ func (s *storedVersion) resolveTable(input *BuildInput, previousTable *cohort.Ta
 		return nil
 	}
 	buildTable := cohort.Build
-	if input.IsFormat3 {
+	switch {
+	case input.IsFormat3:
 		buildTable = cohort.BuildAsFormat3
-	} else if input.OmitsSections {
+	case input.OmitsSections:
 		buildTable = cohort.BuildWithoutTraits
-	} else if input.HasRetirements {
+	case input.HasRetirements:
 		buildTable = cohort.BuildWithRetirements
 	}
 	if s.Table, s.Changes, err = buildTable(state.source, input.Definition, input.Key, previousTable); err != nil {

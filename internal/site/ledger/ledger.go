@@ -126,6 +126,8 @@ type Ledger struct {
 	lastSwap      swapAttempt
 	// isSwapDue makes the next Reserve swap.
 	isSwapDue bool
+	// spentAtSwap is Reservation.Spent of the last confirmed swap.
+	spentAtSwap uint64
 
 	mutex sync.Mutex
 	// stateErr is nil only while this process may spend.
@@ -150,6 +152,7 @@ type Ledger struct {
 	// isRequesterSwapDue makes the next Reserve swap, to fit TopRequesters to the totals and the share.
 	isRequesterSwapDue bool
 	isHeld             bool
+	followsClose       bool
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
 	history *History

@@ -22,6 +22,8 @@ type Reservation struct {
 	UnlistedPoints uint64 `cbor:",omitempty"`
 	// SwapID tells the owner's write from that of a copy of its memory, which has the same Owner.
 	SwapID int64 `cbor:",omitempty"`
+	// IsClosed says that the owner has shut down and returned its block.
+	IsClosed bool `cbor:",omitempty"`
 }
 
 // Register is a linearizable compare-and-swap register. An absent register has
@@ -50,6 +52,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 		reserved := max(l.stored.Reserved, l.history.spent)
 		l.mutex.Lock()
 		l.spent, l.forfeited = reserved, l.stored.Forfeited+subtractOrZero(reserved, max(l.stored.Spent, l.history.spent))
+		l.followsClose = l.stored.IsClosed
 		l.forfeitRequesterBlocks()
 		l.mutex.Unlock()
 		if err := l.swap(ctx, l.stored.Epoch+1, reserved); err != nil {
@@ -65,6 +68,13 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 	}
 	sendSignal(l.ReserveSignal)
 	return nil
+}
+
+// FollowsCleanShutdown reports whether the process before the last Acquire had called Close.
+func (l *Ledger) FollowsCleanShutdown() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.followsClose
 }
 
 // Reserve fits the reservation to the block size, and resumes the charges that
@@ -188,7 +198,7 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 	}
 	list := l.computeRequesterTargets(block)
 	totals, unlistedPoints := list.sortTotals()
-	l.stored = Reservation{l.options.Owner, epoch, reserved, l.spent, l.forfeited, totals, unlistedPoints, l.lastSwap.id}
+	l.stored = Reservation{l.options.Owner, epoch, reserved, l.spent, l.forfeited, totals, unlistedPoints, l.lastSwap.id, errors.Is(l.stateErr, ErrClosed)}
 	isEqual := func(other requesterList) bool {
 		return other.unlistedPoints == list.unlistedPoints && maps.Equal(other.pointsByHash, list.pointsByHash)
 	}
@@ -201,7 +211,7 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	l.isSwapDue = false
+	l.isSwapDue, l.spentAtSwap = false, l.stored.Spent
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.proposedRequesters = append(l.proposedRequesters[:0], list)

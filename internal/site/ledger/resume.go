@@ -27,7 +27,8 @@ func (l *Ledger) detectResume() error {
 	l.setStateError(ErrNotAcquired)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.history.spent = l.spent
+	// The original may have spent its whole reservation, and this copy's points since its last swap are on top of that.
+	l.history.spent = max(l.spent, l.stored.Reserved+subtractOrZero(l.spent, l.spentAtSwap))
 	// Under another Owner, Acquire forfeits the reservation, and fences the original process if that still runs.
 	owner := l.options.Owner[:]
 	binary.BigEndian.PutUint64(owner, binary.BigEndian.Uint64(owner)+uint64(l.options.Now().UnixNano()))

@@ -122,3 +122,13 @@ func TestResumedSnapshotReturnsNoPointThatTheOriginalSpent(t *testing.T) {
 		}
 	}
 }
+
+func TestDetectedResumeCountsTheSpendingOfBothCopies(t *testing.T) {
+	original, resumed := newSnapshotPair(t, 30_000)
+	points := original.spendPoints(0, 2)
+	require.NoError(t, original.Close(t.Context()))
+	points += resumed.spendPoints(100, 2)
+	require.Equal(t, errors.Is(resumed.Verify(t.Context()), ErrNotAcquired), true)
+	require.NoError(t, resumed.Acquire(t.Context()))
+	require.Equal(t, require.Value(resumed.GetStatus()).Spent, points)
+}

@@ -16,6 +16,8 @@ const (
 	readBufferSize = 64 << 10
 	// maxTailReadCount ends NewSnapshot even if a Writer changes the file during each read.
 	maxTailReadCount = 16
+	// damageCheckCount is the number of further reads that confirm a damaged end of the newest segment.
+	damageCheckCount = 3
 )
 
 // NewSnapshot returns a reader of the present content of file, and its size. A Writer may still overwrite the last
@@ -53,6 +55,10 @@ func Read(directory string, visit func(payload []byte) error) (damagedPaths []st
 	for _, number := range numbers {
 		path := formatPath(directory, number)
 		isIntact, err := readFile(path, visit)
+		// A read beside a Writer can see zeros and then a later frame. Real damage shows in every read.
+		for attempt := 0; err == nil && !isIntact && attempt < damageCheckCount && number == numbers[len(numbers)-1]; attempt++ {
+			isIntact, err = readFile(path, func([]byte) error { return nil })
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}

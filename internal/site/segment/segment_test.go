@@ -173,3 +173,15 @@ func TestFramesOfAnySizeSurviveLaterWritesAndFailedSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameThatIsBeingWrittenIsNoDamage(t *testing.T) {
+	directory := t.TempDir()
+	writeSegment(t, directory, "first", "second")
+	path := formatPath(directory, 1)
+	intact := require.Value(os.ReadFile(path))
+	incomplete := slices.Clone(intact)
+	clear(incomplete[len(fileHeader)+frameHeaderSize+len("first"):][:frameHeaderSize])
+	require.NoError(t, os.WriteFile(path, incomplete, 0o600))
+	damagedPaths := require.Value(Read(directory, func([]byte) error { return os.WriteFile(path, intact, 0o600) }))
+	require.Equal(t, len(damagedPaths), 0)
+}
