@@ -40,7 +40,7 @@ func TestRebuildListsRemovedCancerTypesAndAliases(t *testing.T) {
 		DependentTerms: cohort.DependentTerms{GeneAliases: []vocabulary.GeneAlias{{Spelling: "ZQX1", Symbol: "TP53"}}}}))
 	next := definition.NewDefinition(testDefinition.Therapies, second, "")
 	actual, changed := require.Value(version.ListUnreadTerms(next)), rebuildUnder(t, version, next).ListChangedTerms()
-	if !slices.Equal(actual.CancerTypes, []string{"LUSC"}) || !slices.Equal(changed, []string{"ZQX1"}) {
-		t.Errorf("unread terms are %+v and changed ones %v, expected LUSC and ZQX1", actual, changed)
+	if !slices.Equal(actual.CancerTypes, []string{"LUSC"}) || !slices.Equal(changed, []string{"LUSC", "ZQX1"}) {
+		t.Errorf("unread terms are %+v and changed ones %v, expected LUSC in both, and ZQX1", actual, changed)
 	}
 }
