@@ -66,7 +66,7 @@ func loadHistory(dataDirectory string, auditLog *audit.Log, logger *slog.Logger)
 func (s *site) commitLedger(context.Context) error {
 	s.commitPacer.waitForPause()
 	start := time.Now()
-	stopWatchdog := startWatchdog(time.AfterFunc, s.commitPacer.getCommitTimeout(), func() {
+	stopWatchdog := startWatchdog(time.AfterFunc, ledger.CommitTimeout, s.deferCommit, func() {
 		if s.ledger.ExpireCommit() {
 			s.logger.Warn("the site sends no first release", "error", ledger.ErrCommitTimeout)
 		}
@@ -75,4 +75,11 @@ func (s *site) commitLedger(context.Context) error {
 	stopWatchdog()
 	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 	return err
+}
+
+// deferCommit does nothing on a congested disk, where each request is deferred on its arrival and keeps waiting.
+func (r *responder) deferCommit() {
+	if !r.commitPacer.isCongested() {
+		r.ledger.DeferCommit()
+	}
 }

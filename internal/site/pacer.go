@@ -19,9 +19,8 @@ const (
 	targetQueueingDelay = 25 * time.Millisecond
 	backoffDecayDivisor = 8
 	maxBackoff          = 1200 * time.Millisecond
-	// A disk is congested for congestedCommitTimeout after a commit whose queueing delay and backoff add up to minCongestedDelay.
-	minCongestedDelay      = 200 * time.Millisecond
-	congestedCommitTimeout = 6 * time.Second
+	// A disk is congested for ledger.CommitTimeout after a commit whose queueing delay and backoff add up to minCongestedDelay.
+	minCongestedDelay = 200 * time.Millisecond
 )
 
 // commitPacer spaces the ledger's commits on a slow disk, so that each carries more charges.
@@ -56,7 +55,7 @@ func (p *commitPacer) startPause(duration time.Duration) {
 	}
 	p.congestionEnd = time.Time{}
 	if queueingDelay+p.backoff >= minCongestedDelay {
-		p.congestionEnd = now.Add(congestedCommitTimeout)
+		p.congestionEnd = now.Add(ledger.CommitTimeout)
 	}
 	pause := min(commitPauseFactor*(duration-fastCommitDuration), maxCommitPause)
 	p.pauseEnd, p.previousDuration = now.Add(max(pause, p.backoff)), duration
@@ -76,12 +75,4 @@ func (p *commitPacer) isCongested() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return !p.congestionEnd.IsZero() && time.Now().Before(p.congestionEnd)
-}
-
-// getCommitTimeout returns the duration after which a commit that starts now shows a blocked disk.
-func (p *commitPacer) getCommitTimeout() time.Duration {
-	if p.isCongested() {
-		return congestedCommitTimeout
-	}
-	return ledger.CommitTimeout
 }

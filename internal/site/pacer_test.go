@@ -54,8 +54,8 @@ func TestOnlyACongestedDiskGetsALongPause(t *testing.T) {
 			if time.Since(start) != test.expectedPause || pacer.isCongested() != test.isCongested {
 				t.Errorf("%s: got a pause of %v and isCongested %v, expected %v and %v", name, time.Since(start), pacer.isCongested(), test.expectedPause, test.isCongested)
 			}
-			time.Sleep(congestedCommitTimeout)
-			require.Equal(t, pacer.getCommitTimeout(), ledger.CommitTimeout)
+			time.Sleep(ledger.CommitTimeout)
+			require.Equal(t, pacer.isCongested(), false)
 		})
 	}
 }

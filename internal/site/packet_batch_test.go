@@ -69,7 +69,6 @@ func TestFirstReleaseOnACongestedDiskIsDeferredAndThenSent(t *testing.T) {
 	require.Equal(t, writer.deferralCount, 0)
 
 	r.commitPacer.congestionEnd = time.Now().Add(time.Hour)
-	require.Equal(t, r.commitPacer.getCommitTimeout(), congestedCommitTimeout)
 	r.answerRequest(writer, &wire.Request{ID: 2, ProfileKey: []byte(getGroupKey(0))})
 	r.answerRequest(writer, &wire.Request{ID: 3, ProfileKey: []byte(getGroupKey(1))})
 	if writer.deferralCount != 1 || len(writer.stateWriter) != 2 {

@@ -23,7 +23,7 @@ func TestWatchdogDoesNotCountAPauseOfTheProcess(t *testing.T) {
 			afterPause := func(delay time.Duration, callback func()) *time.Timer {
 				return time.AfterFunc(max(delay, test.pause), callback)
 			}
-			stop := startWatchdog(afterPause, timeout, func() { hasExpired.Store(true) })
+			stop := startWatchdog(afterPause, timeout, func() {}, func() { hasExpired.Store(true) })
 			time.Sleep(test.pause + test.runTime)
 			stop()
 			if time.Sleep(timeout); hasExpired.Load() != test.expectsExpiry {

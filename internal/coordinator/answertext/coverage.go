@@ -46,6 +46,7 @@ func (g ViewSiteGroup) String() string {
 var siteReasonLabels = map[string]string{
 	"budget_exhausted": "Disclosure budget spent", "paused": "Paused by the hospital", "requester_limit": "The hospital's limit for you is reached",
 	"offline": "Offline", "late": "No reply in time", "invalid_reply": "Invalid reply", "unavailable": "Temporarily unavailable", "shed": "Left out because of load",
+	"dimension_needs_import": "Cannot match regimens, earlier therapies or the performance status until its next import",
 }
 
 func describeUnheardSite(site client.UnheardSite) string {

@@ -48,6 +48,10 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Warnings = eligibility.FindWarnings(tumor, definition.DefaultDefinition().ListAssessedRows(tumor), []string{"taxane"})
 		case "site_coverage":
 			answer.Reasons, answer.Missing = []string{outcome}, []client.UnheardSite{{Site: "s0"}}
+		case "failing_disk", "dimension_needs_import":
+			reason := strings.Replace(outcome, "failing_disk", "unavailable", 1)
+			answer.Reasons, answer.Method = []string{"evidence_coverage"}, map[string]any{"version": float64(suggestion.MethodVersion5)}
+			answer.Missing = []client.UnheardSite{{Reason: reason}}
 		case "unavailable", "offline":
 			answer.Reasons = []string{"site_coverage", "evidence_coverage"}
 			answer.Missing = []client.UnheardSite{{Reason: outcome}, {Reason: "unavailable"}, {Reason: "offline"}}

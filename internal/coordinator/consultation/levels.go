@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 // A consultation at regimen level asks each of its profiles at class level too, concurrently, and shows one of the two answers.
@@ -116,7 +117,7 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 // The drugs of that site may be in no class, so classes need not even list it as a holder.
 func hidesUnheardHolder(regimens, classes *client.Answer) bool {
 	return hasUnheardEvidence(regimens) && slices.ContainsFunc(listUnheardHolders(regimens), func(holder client.UnheardSite) bool {
-		return !needsImport(holder) && !slices.ContainsFunc(classes.Included, func(site client.IncludedSite) bool { return site.Site == holder.Site })
+		return !isAwaitingImport(holder, regimens) && !slices.ContainsFunc(classes.Included, func(site client.IncludedSite) bool { return site.Site == holder.Site })
 	})
 }
 
@@ -158,7 +159,7 @@ func lacksDimension(answer *client.Answer, step client.Profile) bool {
 func awaitsImports(answer *client.Answer) bool {
 	unavailableCount := 0
 	for _, site := range answer.Missing {
-		if needsImport(site) {
+		if isAwaitingImport(site, answer) {
 			unavailableCount++
 		}
 	}
@@ -166,6 +167,10 @@ func awaitsImports(answer *client.Answer) bool {
 	return hasCriterion && hasUnheardEvidence(answer) && 2*unavailableCount > len(answer.Missing)
 }
 
-func needsImport(site client.UnheardSite) bool {
-	return site.Reason == evidence.ReasonUnavailable.String()
+// isAwaitingImport reports whether site cannot match a criterion of the answer lacking. Method 4 has one reason for that and for a failing disk.
+func isAwaitingImport(site client.UnheardSite, lacking *client.Answer) bool {
+	if version, _ := lacking.Method["version"].(float64); version <= suggestion.MethodVersion4 {
+		return site.Reason == evidence.ReasonUnavailable.String()
+	}
+	return site.Reason == evidence.ReasonDimensionNeedsImport.String()
 }

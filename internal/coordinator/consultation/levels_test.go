@@ -30,9 +30,11 @@ func TestRegimensLeadOnlyWithEnoughPatients(t *testing.T) {
 		{few, few, few, few, "ample", "ample"}:        "q:any_history q:any_history:c false",
 		{few, client.WarningDimensionNotRecorded, "", "", "ample", "ample"}: "q:any_history q:any_history:c false",
 		// Sites that have not imported since an upgrade can answer only by class, and without the earlier therapy.
-		{"unavailable", "unavailable", "", "", "unavailable", "ample"}:   "q:any_history:c q:any_history false",
-		{few, few, "unavailable", "unavailable", "unavailable", "ample"}: "q:any_history:c q:any_history false",
-		{"offline", "offline", "", "", "ample", "ample"}:                 "q:c q false",
+		{"unavailable", "unavailable", "", "", "unavailable", "ample"}:                                  "q:any_history:c q:any_history false",
+		{few, few, "unavailable", "unavailable", "unavailable", "ample"}:                                "q:any_history:c q:any_history false",
+		{"dimension_needs_import", "dimension_needs_import", "", "", "dimension_needs_import", "ample"}: "q:any_history:c q:any_history false",
+		{"failing_disk", "failing_disk", "", "", "ample", "ample"}:                                      "q:c q false",
+		{"offline", "offline", "", "", "ample", "ample"}:                                                "q:c q false",
 	} {
 		result := buildForProfile(t, regimenProfile, map[string]string{
 			"q": outcomes[0], "q:c": outcomes[1], "q:parent_type": outcomes[2], "q:parent_type:c": outcomes[3],

@@ -110,7 +110,7 @@ func (h *History) RecordAnswer(sites []evidence.SiteResult, coverageReasons []st
 }
 
 func (r *siteRecord) countAnswer(site *evidence.SiteResult, now time.Time) {
-	hasReplied := site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable
+	hasReplied := site.State != evidence.Missing || site.Reason.IsMissingReplyReason()
 	r.pending.answerCount++
 	if !hasReplied || r.isUnavailable || site.Reason == evidence.ReasonPaused {
 		r.pending.unheardCount++

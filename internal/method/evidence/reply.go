@@ -71,7 +71,7 @@ type Packet struct {
 // State is a site's part in an answer.
 type State byte
 
-// The states of a site. A reply is Missing only with ReasonUnavailable.
+// The states of a site. A reply is Missing only with a reason for which IsMissingReplyReason holds.
 const (
 	Missing State = iota
 	Included
@@ -110,15 +110,23 @@ const (
 	ReasonDimensionNotRecorded
 	// ReasonWithheld marks an abstention by a site with an unpaid packet of at most MaxWithheldBound patients that the query did not need.
 	ReasonWithheld
+	// ReasonDimensionNeedsImport marks a missing site whose evidence is from a release without regimens, earlier lines and ECOG.
+	// Before network version 5 such a site sends ReasonUnavailable.
+	ReasonDimensionNeedsImport
 )
 
 // ReasonNames holds the name of each Reason in answers.
 var ReasonNames = [...]string{
 	"", "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply", "duplicate", "unavailable", "shed",
-	"endpoint_not_recorded", "dimension_not_recorded", "withheld",
+	"endpoint_not_recorded", "dimension_not_recorded", "withheld", "dimension_needs_import",
 }
 
 func (r Reason) String() string { return ReasonNames[r] }
+
+// IsMissingReplyReason reports whether a site itself gives r as the reason why it is missing.
+func (r Reason) IsMissingReplyReason() bool {
+	return r == ReasonUnavailable || r == ReasonDimensionNeedsImport
+}
 
 // IsAbstentionReason reports whether r explains an abstention.
 func (r Reason) IsAbstentionReason() bool {

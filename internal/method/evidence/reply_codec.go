@@ -125,10 +125,10 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 			reply.Retry, err = readRetry(&reader), ValidateWithheldBound(reply.WithheldBound)
 		}
 	case uint64(Missing):
-		if reason := reader.ReadUint(); reason != uint64(ReasonUnavailable) {
+		reason := reader.ReadUint()
+		if reply.Reason = Reason(reason); uint64(reply.Reason) != reason || !reply.Reason.IsMissingReplyReason() {
 			return nil, fmt.Errorf("unknown reason %d of a missing reply", reason)
 		}
-		reply.Reason = ReasonUnavailable
 	case uint64(Refused):
 		reason := reader.ReadUint()
 		if reason < uint64(ReasonBudgetExhausted) || reason > uint64(ReasonRequesterLimit) {

@@ -77,7 +77,7 @@ func (g *Gather) IsHeard(siteIndex int) bool { return g.inputs.Sites[siteIndex].
 
 // hasReplied reports whether the state of site comes from the site itself.
 func hasReplied(site *evidence.SiteResult) bool {
-	return site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable || site.Reason == evidence.ReasonInvalidReply
+	return site.State != evidence.Missing || site.Reason.IsMissingReplyReason() || site.Reason == evidence.ReasonInvalidReply
 }
 
 // SetMissing sets why a site has not replied: it is late, and so pending, or offline or shed. It has no effect once the site has answered its last request.

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// CommitTimeout is the least duration of a Commit after which the owner calls ExpireCommit.
-const CommitTimeout = 1500 * time.Millisecond
+const (
+	// DeferralInterval separates the owner's calls of DeferCommit while a Commit is blocked.
+	DeferralInterval = 750 * time.Millisecond
+	// CommitTimeout is the duration of a Commit after which the owner calls ExpireCommit.
+	CommitTimeout = 6 * time.Second
+)
 
 // ErrCommitTimeout is Status.DiskErr from ExpireCommit until that Commit returns.
 var ErrCommitTimeout = fmt.Errorf("a write of the ledger has been blocked for over %v", CommitTimeout)
@@ -77,12 +81,19 @@ func (l *Ledger) CommitBatch(beforeOutcomes func()) error {
 // ExpireCommit treats the Commit in progress as a disk error until it
 // returns: the charges that wait for the disk, and all new ones, are Unavailable.
 // Those that were paid stay paid, and are free replays afterwards. It returns false without a Commit.
-func (l *Ledger) ExpireCommit() bool {
+func (l *Ledger) ExpireCommit() bool { return l.endWaits(Unavailable) }
+
+// DeferCommit makes the charges Deferred that wait for the Commit in progress. They stay paid, so a retry of their queries finds them released.
+func (l *Ledger) DeferCommit() { l.endWaits(Deferred) }
+
+func (l *Ledger) endWaits(outcome Outcome) bool {
 	var expired []*Charge
 	l.mutex.Lock()
 	isExpired := l.isCommitting
 	if isExpired {
-		l.diskErr = ErrCommitTimeout
+		if outcome == Unavailable {
+			l.diskErr = ErrCommitTimeout
+		}
 		// The order of the replies is fixed, so that a simulated run replays exactly.
 		for _, releaseID := range slices.SortedFunc(maps.Keys(l.uncommitted), func(a, b [16]byte) int { return slices.Compare(a[:], b[:]) }) {
 			expired, l.uncommitted[releaseID] = append(expired, l.uncommitted[releaseID]...), nil
@@ -91,7 +102,7 @@ func (l *Ledger) ExpireCommit() bool {
 	}
 	l.mutex.Unlock()
 	for _, charge := range expired {
-		charge.Done(Unavailable)
+		charge.Done(outcome)
 	}
 	return isExpired
 }

@@ -161,6 +161,21 @@ func TestBlockedCommitEndsEveryChargeAtItsTimeout(t *testing.T) {
 	f.expect(30, Replayed, Released)
 }
 
+func TestDeferredChargeOfABlockedCommitStaysPaid(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1)
+	f.onSync = func() {
+		f.onSync = nil
+		f.DeferCommit()
+		f.expect(10, Deferred)
+		f.submit(1)
+		status, _ := f.GetStatus()
+		require.NoError(t, status.DiskErr)
+	}
+	require.NoError(t, f.Commit())
+	f.expect(10, Replayed)
+}
+
 func TestChargeThatOutlivesItsQueryIsNotPaid(t *testing.T) {
 	f := newFixture(t, 100)
 	f.submit(1, 2)

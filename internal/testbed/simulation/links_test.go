@@ -122,3 +122,21 @@ func TestEntriesWithoutTheStoreAreReplaced(t *testing.T) {
 	}))
 	requireNoFailure(t, settled, 0)
 }
+
+func TestBlockedSyncOfASiteSavesNoEscalation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 3, datasetCount, nil)
+	var first, retry *response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		c.hospitals[0].node.extraSyncTime = 4 * time.Second
+		q := c.newQuery(rareIndex)
+		first = c.submitQuery(c.coordinators[0], q)
+		driver.sleep(5 * time.Second)
+		retry = c.submitQuery(c.coordinators[0], q)
+		c.waitForResults(driver)
+	}))
+	if first.err == nil || retry.err != nil || !retry.record.Decision.HasFigures() {
+		t.Errorf("the query gave %v and its retry %v, expected an error and figures", first, retry)
+	}
+}

@@ -257,6 +257,13 @@ func (s *siteProcess) CompareAndSwap(_ context.Context, expectedVersion uint64, 
 
 func (s *siteProcess) commitLedger() (isDone bool) {
 	isCommitting := true
+	for delay := ledger.DeferralInterval; delay < ledger.CommitTimeout && delay < s.extraSyncTime; delay += ledger.DeferralInterval {
+		s.runAfter(delay, func() {
+			if isCommitting {
+				s.ledger.DeferCommit()
+			}
+		})
+	}
 	s.runAfter(ledger.CommitTimeout, func() {
 		if isCommitting {
 			s.ledger.ExpireCommit()
