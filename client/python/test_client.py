@@ -1,5 +1,7 @@
 import http.server
 import json
+import queue
+import select
 import threading
 import unittest
 
@@ -32,9 +34,31 @@ class ClientTest(unittest.TestCase):
             def do_GET(self):
                 requests.append((status, self.path))
 
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        url = self.serve_requests(Handler)
+        self.addCleanup(test_ended.set)
+        return url
+
+    def start_slow_server(self, endings):
+        """Returns the URL of a coordinator that answers after 15 heartbeats. It puts "answered" or "canceled" into endings."""
+        requests = self.requests
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                requests.append(self.rfile.read(int(self.headers["Content-Length"])))
+                for _ in range(15):
+                    if self.headers["Oncopool-Heartbeat"] and self.headers["Expect"] == "100-continue":
+                        self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                    if select.select([self.connection], [], [], 0.1)[0]:
+                        return endings.put("canceled")
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n" + ANSWER)
+                endings.put("answered")
+
+        return self.serve_requests(Handler)
+
+    def serve_requests(self, handler_class):
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler_class)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-        for cleanup in (server.server_close, server.shutdown, test_ended.set):
+        for cleanup in (server.server_close, server.shutdown):
             self.addCleanup(cleanup)
         return f"http://127.0.0.1:{server.server_port}"
 
@@ -49,6 +73,18 @@ class ClientTest(unittest.TestCase):
                 self.assertEqual(first, second)
                 client.submit_query(PROFILE, query_id="a", follow_up=True)
                 self.assertEqual(self.requests[2:], [(200, {"query_id": "a", "profile": PROFILE, "follow_up": True, "timeout_ms": 3000})])
+
+    def test_slow_coordinators_get_only_budgeted_hedges_and_the_loser_is_canceled(self):
+        endings = queue.SimpleQueue()
+        client = oncopool.Client([self.start_slow_server(endings) for _ in range(3)], "token", timeout_seconds=60)
+        client.submit_query(PROFILE)
+        self.assertEqual((len(self.requests), {endings.get(timeout=60), endings.get(timeout=60)}), (2, {"answered", "canceled"}))
+        client.submit_query(PROFILE)
+        self.assertEqual(len(self.requests), 3)
+
+    def test_silent_coordinators_are_left_without_a_token(self):
+        client = oncopool.Client([self.start_server(None), self.start_server(None), self.start_server(200, ANSWER)], "token", timeout_seconds=60)
+        self.assertEqual(client.submit_query(PROFILE)["status"], "suggestion")
 
     def test_client_error_is_not_retried(self):
         client = oncopool.Client([self.start_server(429, b'{"detail": "limit"}', [("Retry-After", 7)]), self.start_server(200, ANSWER)], "token")

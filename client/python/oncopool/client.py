@@ -4,22 +4,25 @@ import http.client
 import ipaddress
 import json
 import queue
-import ssl
 import threading
 import time
 import urllib.parse
-import urllib.request
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
+from .attempt import Attempt, build_opener
 from .types import Answer, FollowUp, Profile
 
 MAX_QUERY_SECONDS = 3.0
 HEDGE_DELAY_SECONDS = 0.6
 RETRY_DELAY_SECONDS = 0.2
 MAX_PENDING_COUNT = 3
+SUCCESSES_PER_TOKEN = 10
+MAX_TOKEN_COUNT = 10
+# With these, a coordinator repeats "100 Continue" while the query runs.
+HEARTBEAT_HEADERS = {"Expect": "100-continue", "Oncopool-Heartbeat": "1"}
 
 
 class ProblemError(Exception):
@@ -42,7 +45,7 @@ class UnavailableError(Exception):
 
 
 @dataclass(frozen=True)
-class _Attempt:
+class _Result:
     """The result of one request. `status` is 0 without a complete response, and `document` is None without a JSON object."""
 
     url: str
@@ -50,6 +53,25 @@ class _Attempt:
     status: int = 0
     document: dict[str, Any] | None = None
     retry_after_seconds: float = 0
+
+
+class _HedgeBudget:
+    """A token bucket for attempts beside one whose coordinator is responding. The cause of its delay is seldom that coordinator, and a copy adds to it."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._success_count = SUCCESSES_PER_TOKEN
+
+    def record_success(self) -> None:
+        with self._lock:
+            self._success_count = min(self._success_count + 1, SUCCESSES_PER_TOKEN * MAX_TOKEN_COUNT)
+
+    def try_take_token(self) -> bool:
+        with self._lock:
+            has_token = self._success_count >= SUCCESSES_PER_TOKEN
+            if has_token:
+                self._success_count -= SUCCESSES_PER_TOKEN
+            return has_token
 
 
 def _check_url(url: str) -> None:
@@ -85,12 +107,8 @@ class Client:
         self._preferred_url = self._urls[0]
         self._timeout_seconds = timeout_seconds
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        # The token follows no redirect, and plain HTTP uses no proxy.
-        proxies = {scheme: proxy for scheme, proxy in urllib.request.getproxies().items() if scheme == "https"}
-        self._opener = urllib.request.OpenerDirector()
-        self._opener.add_handler(urllib.request.ProxyHandler(proxies))
-        self._opener.add_handler(urllib.request.HTTPHandler())
-        self._opener.add_handler(urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)))
+        self._opener = build_opener(ca_file)
+        self._hedge_budget = _HedgeBudget()
 
     def submit_query(self, profile: Profile, *, query_id: str | None = None, follow_up: bool = False) -> Answer:
         """Returns the saved answer for `profile`. An escalation is an answer, not an exception."""
@@ -117,51 +135,61 @@ class Client:
 
     def _call_api(self, query_id: str, path: str, body: dict[str, Any] | None) -> dict[str, Any]:
         deadline = time.monotonic() + self._timeout_seconds
-        attempts: queue.SimpleQueue[_Attempt] = queue.SimpleQueue()
-        # A coordinator is either pending or in ready_times, which holds the earliest time of its next attempt.
+        results: queue.SimpleQueue[_Result] = queue.SimpleQueue()
+        # A coordinator is either in pending or in ready_times, which holds the earliest time of its next attempt.
+        pending: dict[str, Attempt] = {}
         ready_times = dict.fromkeys([self._preferred_url, *self._urls], 0.0)
         causes: dict[str, str] = {}
-        pending_count, hedge_time = 0, 0.0
-        while (now := time.monotonic()) < deadline:
-            start_time = deadline
-            if ready_times and pending_count < MAX_PENDING_COUNT:
-                url = min(ready_times, key=ready_times.__getitem__)
-                start_time = min(deadline, max(ready_times[url], hedge_time))
-                if start_time <= now:
-                    del ready_times[url]
-                    pending_count, hedge_time, causes[url] = pending_count + 1, now + HEDGE_DELAY_SECONDS, "no response"
-                    request = self._build_request(url + path, body, deadline - now)
-                    threading.Thread(target=self._send_request, args=(attempts, url, request, deadline - now), daemon=True).start()
+        hedge_time = 0.0
+        try:
+            while (now := time.monotonic()) < deadline:
+                start_time = deadline
+                if ready_times and len(pending) < MAX_PENDING_COUNT:
+                    url = min(ready_times, key=ready_times.__getitem__)
+                    start_time = min(deadline, max(ready_times[url], hedge_time))
+                    silence_time = max((attempt.heard_time + HEDGE_DELAY_SECONDS for attempt in pending.values()), default=now)
+                    if start_time <= now and (silence_time <= now or self._hedge_budget.try_take_token()):
+                        del ready_times[url]
+                        pending[url], hedge_time, causes[url] = self._build_attempt(url + path, body, deadline - now), now + HEDGE_DELAY_SECONDS, "no response"
+                        threading.Thread(target=self._send_request, args=(results, url, pending[url], deadline - now), daemon=True).start()
+                        continue
+                    if start_time <= now:
+                        start_time = min(deadline, silence_time)
+                try:
+                    result = results.get(timeout=start_time - now)
+                except queue.Empty:
                     continue
-            try:
-                attempt = attempts.get(timeout=start_time - now)
-            except queue.Empty:
-                continue
-            if attempt.status == 200 and attempt.document is not None:
-                self._preferred_url = attempt.url
-                return attempt.document
-            if 400 <= attempt.status < 500:
-                raise ProblemError(attempt.status, attempt.document or {}, attempt.retry_after_seconds)
-            pending_count, causes[attempt.url] = pending_count - 1, attempt.description
-            ready_times[attempt.url] = time.monotonic() + max(RETRY_DELAY_SECONDS, attempt.retry_after_seconds)
-            # After the first few coordinators, failures suggest an overload, which immediate retries would deepen.
-            hedge_time = 0.0 if len(causes) < MAX_PENDING_COUNT else ready_times[attempt.url]
+                del pending[result.url]
+                if result.status == 200 and result.document is not None:
+                    self._preferred_url = result.url
+                    self._hedge_budget.record_success()
+                    return result.document
+                if 400 <= result.status < 500:
+                    raise ProblemError(result.status, result.document or {}, result.retry_after_seconds)
+                causes[result.url] = result.description
+                ready_times[result.url] = time.monotonic() + max(RETRY_DELAY_SECONDS, result.retry_after_seconds)
+                # After the first few coordinators, failures suggest an overload, which immediate retries would deepen.
+                hedge_time = 0.0 if len(causes) < MAX_PENDING_COUNT else ready_times[result.url]
+        finally:
+            for attempt in pending.values():
+                attempt.cancel()
         raise UnavailableError(query_id, causes)
 
-    def _build_request(self, url: str, body: dict[str, Any] | None, timeout_seconds: float) -> urllib.request.Request:
+    def _build_attempt(self, url: str, body: dict[str, Any] | None, timeout_seconds: float) -> Attempt:
+        if body is None:
+            return Attempt(url, None, self._headers)
         timeout_ms = max(1, int(1000 * min(timeout_seconds, MAX_QUERY_SECONDS)))
-        data = None if body is None else json.dumps({**body, "timeout_ms": timeout_ms}).encode()
-        return urllib.request.Request(url, data, self._headers)
+        return Attempt(url, json.dumps({**body, "timeout_ms": timeout_ms}).encode(), {**self._headers, **HEARTBEAT_HEADERS})
 
-    def _send_request(self, attempts: "queue.SimpleQueue[_Attempt]", url: str, request: urllib.request.Request, timeout_seconds: float) -> None:
+    def _send_request(self, results: "queue.SimpleQueue[_Result]", url: str, attempt: Attempt, timeout_seconds: float) -> None:
         try:
-            with self._opener.open(request, timeout=timeout_seconds) as response:
+            with self._opener.open(attempt, timeout=timeout_seconds) as response:
                 document = _decode_object(response.read())
         except TimeoutError:
             return  # The call's deadline has passed too, and its cause is "no response".
         except (OSError, http.client.HTTPException) as error:
-            attempts.put(_Attempt(url, str(error)))
+            results.put(_Result(url, str(error)))
             return
         retry_after = response.headers.get("Retry-After", "")
         description = f"status {response.status}: {(document or {}).get('detail', 'the body is not an API document')}"
-        attempts.put(_Attempt(url, description, response.status, document, int(retry_after) if retry_after.isdecimal() else 0))
+        results.put(_Result(url, description, response.status, document, int(retry_after) if retry_after.isdecimal() else 0))
