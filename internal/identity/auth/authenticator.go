@@ -175,7 +175,15 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (session
 	if session.Role == RoleAuditor && time.Now().Before(snapshot.clinicianExpiries[FoldRequester(requester)]) {
 		return Session{}, fmt.Errorf("%w: %s also holds a clinician token, and one person cannot have both roles", ErrNoAccess, requester)
 	}
+	if session.Role == RoleClinician && isJWT(token) && time.Now().Before(snapshot.auditorExpiries[FoldRequester(requester)]) {
+		return Session{}, fmt.Errorf("%w: %s also holds an auditor token, and one person cannot have both roles; the network operator can revoke it", ErrNoAccess, requester)
+	}
 	return session, nil
+}
+
+// HasProviderName reports whether a configured provider can sign a JWT for requester. The registry lists no such token.
+func (a *Authenticator) HasProviderName(requester string) bool {
+	return slices.ContainsFunc(*a.issuers.Load(), func(i *issuer) bool { return isProviderName(requester, i.OIDCIssuer) })
 }
 
 func isJWT(token string) bool { return strings.Contains(token, ".") }

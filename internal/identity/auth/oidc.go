@@ -47,7 +47,7 @@ type providerCache struct {
 	cancel   context.CancelFunc
 }
 
-// provider is the result of a discovery.
+// provider is the result of the latest discovery.
 type provider struct {
 	endpoint oauth2.Endpoint
 	keySet   *jwks.Remote
@@ -95,17 +95,10 @@ func (i *issuer) fetchProvider() error {
 	if i.provider.Load() != nil { // an earlier discovery has just finished
 		return nil
 	}
-	var metadata struct {
-		KeySetURL string `json:"jwks_uri"`
-	}
-	document, err := oidc.NewProvider(oidc.ClientContext(i.lifetime, i.httpClient), i.URL)
-	if err == nil {
-		// The library accepts plain HTTP, which would expose the code and the client secret.
-		err = errors.Join(document.Claims(&metadata), client.CheckURL(document.Endpoint().AuthURL), client.CheckURL(document.Endpoint().TokenURL))
-	}
+	endpoint, keySetURL, err := i.fetchDiscoveryDocument()
 	var keySet *jwks.Remote
 	if err == nil {
-		keySet, err = jwks.NewRemote(metadata.KeySetURL, i.httpClient)
+		keySet, err = jwks.NewRemote(keySetURL, i.httpClient)
 	}
 	if err != nil {
 		return fmt.Errorf("discover issuer %q: %w", i.Name, err)
@@ -116,9 +109,29 @@ func (i *issuer) fetchProvider() error {
 			go func() { _ = i.storedKeys.saveDocument(i.lifetime, keyDocument) }() // The next fetch repeats a failed write.
 		}
 	}
-	i.provider.Store(&provider{document.Endpoint(), keySet})
+	keySet.FindURL = func() (string, error) {
+		endpoint, keySetURL, err := i.fetchDiscoveryDocument()
+		if err == nil {
+			i.provider.Store(&provider{endpoint, keySet})
+		}
+		return keySetURL, err
+	}
+	i.provider.Store(&provider{endpoint, keySet})
 	go keySet.RefreshPeriodically(i.lifetime)
 	return nil
+}
+
+func (i *issuer) fetchDiscoveryDocument() (endpoint oauth2.Endpoint, keySetURL string, _ error) {
+	document, err := oidc.NewProvider(oidc.ClientContext(i.lifetime, i.httpClient), i.URL)
+	if err != nil {
+		return oauth2.Endpoint{}, "", err
+	}
+	var metadata struct {
+		KeySetURL string `json:"jwks_uri"`
+	}
+	// The library accepts plain HTTP, which would expose the code and the client secret.
+	err = errors.Join(document.Claims(&metadata), client.CheckURL(document.Endpoint().AuthURL), client.CheckURL(document.Endpoint().TokenURL))
+	return document.Endpoint(), metadata.KeySetURL, err
 }
 
 // routingClaims select the issuer of a token.

@@ -188,3 +188,44 @@ func TestRestartDuringAProviderOutageUsesTheStoredKeys(t *testing.T) {
 	require.Value(kv.UpdateRegister(t.Context(), store, key, func([]byte) ([]byte, error) { return json.Marshal(stored) }))
 	checkToken(t, token, jwks.ErrUnavailable, startAuthenticator(t, store, "", settings))
 }
+
+func TestMovedKeySetIsDiscovered(t *testing.T) {
+	var isMoved atomic.Bool
+	successor, successorSettings := startProvider(t, "north")
+	provider, settings := startProvider(t, "north", func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch issuerURL := "http://" + request.Host + mockoidc.IssuerBase; {
+			case !isMoved.Load():
+				next.ServeHTTP(writer, request)
+			case request.URL.Path == mockoidc.DiscoveryEndpoint:
+				_ = json.NewEncoder(writer).Encode(map[string]string{
+					"issuer": issuerURL, "authorization_endpoint": issuerURL, "token_endpoint": issuerURL, "jwks_uri": successorSettings.URL + "/.well-known/jwks.json",
+				})
+			default:
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		})
+	})
+	authenticator, withdrawnToken := startAuthenticator(t, kvmemory.New(), "", settings), signToken(t, provider, nil)
+	checkToken(t, withdrawnToken, nil, authenticator)
+	isMoved.Store(true)
+	newToken := require.Value(successor.Keypair.SignJWT(newClaims(provider, nil)))
+	require.WaitUntil(t, 20*time.Second, "the new key signs in", func() bool {
+		_, err := authenticator.Authenticate(t.Context(), newToken)
+		return err == nil
+	})
+	if _, err := authenticator.Authenticate(t.Context(), withdrawnToken); err == nil {
+		t.Error("the withdrawn key still signs in")
+	}
+}
+
+func TestIssuedAuditorTokenExcludesAClinicianJWT(t *testing.T) {
+	provider, settings := startProvider(t, "north")
+	store := kvmemory.New()
+	auditorToken, _, err := IssueToken(t.Context(), store, Principal{Hospital: "North", Subject: "north-sso:U1", Role: RoleAuditor}, time.Now(), time.Hour)
+	require.NoError(t, err)
+	authenticator := startAuthenticator(t, store, "", settings)
+	checkToken(t, auditorToken, nil, authenticator)
+	checkToken(t, signToken(t, provider, nil), ErrNoAccess, authenticator)
+	checkToken(t, signToken(t, provider, jwt.MapClaims{"sub": "u2"}), nil, authenticator)
+}

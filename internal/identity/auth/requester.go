@@ -25,6 +25,16 @@ func FoldRequester(requester string) string {
 // IsSameRequester reports whether two spellings of HOSPITAL/SUBJECT name one person.
 func IsSameRequester(first, second string) bool { return FoldRequester(first) == FoldRequester(second) }
 
+// IsSameHospital reports whether two spellings name one hospital.
+func IsSameHospital(first, second string) bool {
+	return first == second || IsSameRequester(first, second)
+}
+
+func isProviderName(requester string, issuer config.OIDCIssuer) bool {
+	subject, hasPrefix := strings.CutPrefix(FoldRequester(requester), FoldRequester(issuer.Hospital+"/"+issuer.Name+":"))
+	return hasPrefix && subject != ""
+}
+
 // CheckSingleRole returns an error if a token of records that is valid at now gives principal's requester the other role.
 func CheckSingleRole(principal Principal, records []TokenRecord, now time.Time) error {
 	for _, record := range records {
@@ -41,10 +51,8 @@ func CheckKnownRequester(requester string, records []TokenRecord, issuers []conf
 	if slices.ContainsFunc(records, func(record TokenRecord) bool { return IsSameRequester(record.Requester(), requester) }) {
 		return true, nil
 	}
-	for _, issuer := range issuers {
-		if subject, hasPrefix := strings.CutPrefix(FoldRequester(requester), FoldRequester(issuer.Hospital+"/"+issuer.Name+":")); hasPrefix && subject != "" {
-			return false, nil
-		}
+	if slices.ContainsFunc(issuers, func(issuer config.OIDCIssuer) bool { return isProviderName(requester, issuer) }) {
+		return false, nil
 	}
 	return false, fmt.Errorf("%w: %q is neither the HOSPITAL/SUBJECT of an issued token nor HOSPITAL/ISSUER:SUBJECT of a configured provider", ErrUnknownRequester, requester)
 }

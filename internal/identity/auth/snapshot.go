@@ -11,8 +11,9 @@ type registryIndex struct {
 	*Registry
 	tokens map[string]Session // by hash
 	// The keys of these maps come from FoldRequester.
-	isBlocked         map[string]bool
-	clinicianExpiries map[string]time.Time // of the last clinician token to expire
+	isBlocked map[string]bool
+	// clinicianExpiries and auditorExpiries hold the expiry of the role's last token to expire.
+	clinicianExpiries, auditorExpiries map[string]time.Time
 }
 
 // registrySnapshot is the registry as of one read of the store.
@@ -28,11 +29,15 @@ type registrySnapshot struct {
 }
 
 func newRegistryIndex(registry *Registry, fileTokens []TokenRecord) *registryIndex {
-	index := &registryIndex{registry, map[string]Session{}, map[string]bool{}, map[string]time.Time{}}
+	index := &registryIndex{registry, map[string]Session{}, map[string]bool{}, map[string]time.Time{}, map[string]time.Time{}}
 	for _, record := range registry.ListTokens(fileTokens) {
 		index.tokens[record.SHA256] = record.Session
-		if requester := FoldRequester(record.Requester()); record.Role == RoleClinician && record.ExpiresAt.After(index.clinicianExpiries[requester]) {
-			index.clinicianExpiries[requester] = record.ExpiresAt
+		expiries := index.clinicianExpiries
+		if record.Role == RoleAuditor {
+			expiries = index.auditorExpiries
+		}
+		if requester := FoldRequester(record.Requester()); record.ExpiresAt.After(expiries[requester]) {
+			expiries[requester] = record.ExpiresAt
 		}
 	}
 	for _, requester := range registry.BlockedRequesters {

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -84,8 +86,8 @@ func Parse(data []byte) (*oidc.StaticKeySet, error) {
 	}
 	keySet := &oidc.StaticKeySet{}
 	for index, encoded := range document.Keys {
-		var key jose.JSONWebKey
-		if json.Unmarshal(encoded, &key) != nil || key.Use == "enc" {
+		key, err := parseKey(encoded)
+		if err != nil || key.Use == "enc" {
 			continue
 		}
 		if !key.IsPublic() {
@@ -96,12 +98,26 @@ func Parse(data []byte) (*oidc.StaticKeySet, error) {
 	return keySet, nil
 }
 
+// parseKey ignores the certificate members. Verification does not need them, and Go refuses some certificates that providers generate.
+func parseKey(encoded []byte) (key jose.JSONWebKey, _ error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &members); err != nil {
+		return key, err
+	}
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	encoded, _ = json.Marshal(members) // decoded members always encode
+	err := json.Unmarshal(encoded, &key)
+	return key, err
+}
+
 // Remote is the oidc.KeySet at a URL. It keeps its keys while the URL is unreachable.
 type Remote struct {
 	// OnFetch may be set before the first use. It takes each valid JWK Set that the URL returns, and must not block.
 	OnFetch func(document []byte)
+	// FindURL may be set before the first use. It returns the current URL, and is called before each periodic fetch and after a failed one.
+	FindURL func() (string, error)
 
-	url        string
+	url        atomic.Pointer[string]
 	httpClient *http.Client
 	limiter    *rate.Limiter
 	fetches    singleflight.Group
@@ -110,7 +126,8 @@ type Remote struct {
 
 // NewRemote returns the key set at url, which it fetches on first use or in RefreshPeriodically.
 func NewRemote(url string, httpClient *http.Client) (*Remote, error) {
-	r := &Remote{url: url, httpClient: httpClient, limiter: rate.NewLimiter(rate.Every(minFetchInterval), 1)}
+	r := &Remote{httpClient: httpClient, limiter: rate.NewLimiter(rate.Every(minFetchInterval), 1)}
+	r.url.Store(&url)
 	r.keys.Store(&oidc.StaticKeySet{})
 	return r, client.CheckURL(url)
 }
@@ -121,6 +138,7 @@ func (r *Remote) RefreshPeriodically(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(RefreshInterval):
+			r.updateURL()      // the earlier URL can go on serving withdrawn keys
 			_ = r.refresh(ctx) // VerifySignature reports the failure if it needs a new key
 		case <-ctx.Done():
 			return
@@ -148,7 +166,7 @@ func (r *Remote) VerifySignature(ctx context.Context, rawToken string) ([]byte, 
 		return payload, nil
 	}
 	if err := r.refresh(ctx); err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable, r.url, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable, *r.url.Load(), err)
 	}
 	return r.keys.Load().VerifySignature(ctx, rawToken)
 }
@@ -157,7 +175,11 @@ func (r *Remote) VerifySignature(ctx context.Context, rawToken string) ([]byte, 
 func (r *Remote) refresh(ctx context.Context) error {
 	results := r.fetches.DoChan("", func() (any, error) {
 		time.Sleep(r.limiter.Reserve().Delay())
-		return nil, r.fetchKeys()
+		err := r.fetchKeys()
+		if err != nil && r.updateURL() {
+			err = r.fetchKeys()
+		}
+		return nil, err
 	})
 	select {
 	case result := <-results:
@@ -167,8 +189,17 @@ func (r *Remote) refresh(ctx context.Context) error {
 	}
 }
 
+// updateURL keeps the URL unless FindURL returns a valid one.
+func (r *Remote) updateURL() (isChanged bool) {
+	if r.FindURL == nil {
+		return false
+	}
+	url, err := r.FindURL()
+	return err == nil && client.CheckURL(url) == nil && *r.url.Swap(&url) != url
+}
+
 func (r *Remote) fetchKeys() error {
-	response, err := r.httpClient.Get(r.url)
+	response, err := r.httpClient.Get(*r.url.Load())
 	if err != nil {
 		return err
 	}

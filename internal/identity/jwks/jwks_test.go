@@ -116,3 +116,31 @@ func TestPlainHTTPIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCertificateOfAKeyIsIgnored(t *testing.T) {
+	encoded := require.Value(json.Marshal(jose.JSONWebKey{Key: generateKey().Public()}))
+	keySet := require.Value(Parse([]byte(`{"keys": [{"x5c": ["AAAA"], "x5t": "short",` + string(encoded[1:]) + "]}")))
+	require.Equal(t, len(keySet.PublicKeys), 1)
+}
+
+// providersByPath is an http.RoundTripper with one provider for each path.
+type providersByPath map[string]*provider
+
+func (p providersByPath) RoundTrip(request *http.Request) (*http.Response, error) {
+	return p[request.URL.Path].RoundTrip(request)
+}
+
+func TestKeyAtAnEarlierURLExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		withdrawn := generateKey()
+		keySet := require.Value(NewRemote(issuerURL+"/old", &http.Client{Transport: providersByPath{"/old": {key: withdrawn}, "/new": {key: generateKey()}}}))
+		keySet.FindURL = func() (string, error) { return issuerURL + "/new", nil }
+		go keySet.RefreshPeriodically(t.Context())
+		token := require.Value(jwt.New(jwt.SigningMethodES256).SignedString(withdrawn))
+		require.Value(keySet.VerifySignature(t.Context(), token))
+		time.Sleep(RefreshInterval + time.Second)
+		if _, err := keySet.VerifySignature(t.Context(), token); err == nil || errors.Is(err, ErrUnavailable) {
+			t.Errorf("error = %v; expected an invalid signature", err)
+		}
+	})
+}
