@@ -335,3 +335,10 @@ func TestInterruptedEnrolmentCanBeRepeatedUnlessRevoked(t *testing.T) {
 	_, err := f.enrol(token, directory)
 	require.ErrorContains(t, err, "already used")
 }
+
+func TestFailedValidationIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	failed := require.Value(f.readSnapshot(nil))
+	failed.filesError = errors.New("too many open files")
+	require.NoError(t, require.Value(f.readSnapshot(failed)).filesError)
+}

@@ -59,6 +59,7 @@ func (d *Directory) AddSites(sites []ListedSite, tokenDirectory string, tokenLif
 			}
 			writtenPaths = append(writtenPaths, path)
 		}
+		writtenPaths = nil // a write of the registry can fail after it has taken effect, and a repeat then writes no token
 		return nil
 	})
 	if err != nil {

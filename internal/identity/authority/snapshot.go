@@ -55,9 +55,8 @@ func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
 	}
 	encoded, _ := json.Marshal(current.files)
 	current.filesDigest = computeDigest(string(encoded))
-	if previous != nil && previous.filesDigest == current.filesDigest {
-		current.filesError = previous.filesError
-	} else {
+	// A failure is not reused, because the validation reads the files again, and a read can fail once.
+	if previous == nil || previous.filesDigest != current.filesDigest || previous.filesError != nil {
 		current.filesError = d.ValidateSharedFiles()
 	}
 	return current, nil
