@@ -14,6 +14,9 @@ const (
 	// A crash of the holder forfeits its lease, so a lease grows to maxLeaseSize only once it is being used.
 	initialLeaseSize = 16
 	maxLeaseSize     = 32
+	// minLeaseSize is the first lease beside a full one. It then grows with the profiles of the last usePeriod.
+	minLeaseSize = 2
+	usePeriod    = 10 * time.Minute
 	// reserveCount is the number of profiles that are left when a lease is renewed, or the other leases are recalled.
 	reserveCount = 8
 	// maxLeaseCount bounds the writers that contend for a register after a recall.
@@ -49,6 +52,9 @@ type account struct {
 	lease       lease
 	unusedCount int
 	unwritten   []admission
+	// requested holds the latest profiles that this process was asked to admit.
+	requested   []admission
+	hasSignedIn bool
 	// isForfeited keeps an exchange in flight from being followed by one that would shrink the lease.
 	isForfeited bool
 	// defersReturnUntil is zero, or ends the period in which another process writes the return of the surrendered lease.
@@ -115,6 +121,22 @@ func (a *account) admitFromMemory(profile digest, now time.Time) bool {
 	return true
 }
 
+func (a *account) recordRequest(profile digest, now time.Time) {
+	if !containsProfile(a.requested, profile, now, usePeriod) {
+		a.requested = append(a.requested[max(len(a.requested)+1-maxLeaseSize, 0):], admission{profile, now})
+	}
+}
+
+// countRequested returns the number of profiles that recordRequest has taken within usePeriod, up to maxLeaseSize.
+func (a *account) countRequested(now time.Time) (count int) {
+	for _, requested := range a.requested {
+		if now.Sub(requested.time) < usePeriod {
+			count++
+		}
+	}
+	return count
+}
+
 func (a *account) needsRenewal(now time.Time) bool {
 	return a.lease.size > 0 && !a.lease.isRecalled &&
 		(a.unusedCount <= min(reserveCount, a.lease.size/2) || a.lease.expiresAt.Sub(now) < leaseDuration/2)
@@ -160,7 +182,7 @@ func (a *account) planExchange(now time.Time) *exchange {
 	if a.lease.isRecalled {
 		planned.demand = min(a.demand, demandRenewal) // a sign-in gets a new lease in the next exchange
 	} else {
-		planned.addedCount = a.allocateLease(len(next.leases), availableCount)
+		planned.addedCount = a.allocateLease(next.leases, availableCount, now)
 	}
 	if size := a.unusedCount + planned.addedCount; size > 0 {
 		if a.lease.id == 0 {
@@ -177,9 +199,9 @@ func (a *account) planExchange(now time.Time) *exchange {
 }
 
 // allocateLease returns how much of availableCount to add to the lease.
-func (a *account) allocateLease(otherLeaseCount, availableCount int) (addedCount int) {
+func (a *account) allocateLease(otherLeases []lease, availableCount int, now time.Time) (addedCount int) {
 	// Queries that rotate over the coordinators would otherwise recall each other's leases.
-	if a.demand < demandRenewal && a.lease.size == 0 && (otherLeaseCount >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
+	if a.demand < demandRenewal && a.lease.size == 0 && (len(otherLeases) >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
 		return 0
 	}
 	targetSize := initialLeaseSize
@@ -189,7 +211,17 @@ func (a *account) allocateLease(otherLeaseCount, availableCount int) (addedCount
 	case len(a.unwritten)+len(a.waiters) >= reserveCount:
 		targetSize = maxLeaseSize
 	}
+	// Behind a load balancer every coordinator sees a few queries, and one crash would forfeit a full lease at each.
+	if targetSize > standbyLeaseSize && !a.mayHoldFullLease(otherLeases) {
+		targetSize = min(targetSize, max(minLeaseSize, min(a.lease.size, standbyLeaseSize), a.countRequested(now)))
+	}
 	return max(min(targetSize-a.unusedCount, (availableCount+1)/2), 0)
+}
+
+// mayHoldFullLease allows one lease above standbyLeaseSize, and a second one after a sign-in, because a client signs in at two coordinators.
+func (a *account) mayHoldFullLease(otherLeases []lease) bool {
+	fullCount := len(slices.DeleteFunc(slices.Clone(otherLeases), func(other lease) bool { return other.size <= standbyLeaseSize }))
+	return fullCount == 0 || fullCount == 1 && a.hasSignedIn
 }
 
 // finishExchange takes the register after planned, and ends the waiters that it decides.
@@ -244,7 +276,7 @@ func (a *account) decideWaiters(now time.Time) {
 		return
 	}
 	if len(settled.leases) > 0 { // Their holders did not respond, and may return.
-		exceeded.RetryAfter = min(exceeded.RetryAfter, unreachableHolderRetryDelay)
+		exceeded.MaxWait, exceeded.RetryAfter = exceeded.RetryAfter, min(exceeded.RetryAfter, unreachableHolderRetryDelay)
 	}
 	a.endWaiters(exceeded, func(w *waiter) bool { return w.isPlanned })
 }

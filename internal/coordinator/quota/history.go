@@ -141,10 +141,23 @@ func (h *history) checkLimits(windows []window, now time.Time) *ExceededError {
 		}
 		wait := min(w.length, times[len(times)-w.limit].Add(w.length).Sub(now))
 		if wait > 0 && (exceeded == nil || wait > exceeded.RetryAfter) {
-			exceeded = &ExceededError{Limit: w.limit, Period: w.name, RetryAfter: wait}
+			exceeded = &ExceededError{Limit: w.limit, Period: w.name, RetryAfter: wait, ReservedCount: h.countReserved(now.Add(-w.length))}
 		}
 	}
 	return exceeded
+}
+
+// countReserved returns how many of the profiles that count after start are in a lease or in a forfeited one.
+func (h *history) countReserved(start time.Time) (count int) {
+	for _, l := range h.leases {
+		count += l.size
+	}
+	for _, a := range h.admissions {
+		if a.profile == (digest{}) && a.time.After(start) {
+			count++
+		}
+	}
+	return count
 }
 
 // encode returns the format, then from format 2 the lease count and the leases, then each digest and Unix time in seconds.

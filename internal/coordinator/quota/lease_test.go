@@ -225,10 +225,17 @@ func TestPartitionCostsNoProfile(t *testing.T) {
 func TestBurstIsDecidedInTimeWhileNoHolderResponds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := slowStore{slowStore{slowStore{slowStore{kvmemory.New()}}}} // 320 ms: the two phases of a swap at a round trip of 160 ms
-		for range maxLeaseCount - 1 {
-			signIn(t, store)
+		var limiter *Limiter
+		for range maxLeaseCount {
+			limiter = newLimiter(t, store, config.RequesterLimits{})
+			limiter.mutex.Lock()
+			for index := range initialLeaseSize { // only a coordinator in use gets a full lease beside others
+				limiter.getAccount(requesterName).recordRequest(digest{byte(index)}, time.Now())
+			}
+			limiter.mutex.Unlock()
+			<-limiter.RequestLease(requesterName)
 		}
-		limiter, startedAt := signIn(t, store), time.Now()
+		startedAt := time.Now()
 		recall := limiter.Recall
 		limiter.Recall = func(ctx context.Context, _ SurrenderRequest, _ func(Surrender)) { <-ctx.Done() }
 		const heldCount = (maxLeaseCount - 1) * initialLeaseSize
@@ -248,5 +255,29 @@ func TestBurstIsDecidedInTimeWhileNoHolderResponds(t *testing.T) {
 			t.Errorf("%d profiles were admitted after the holders returned, expected %d", count, heldCount)
 		}
 		time.Sleep(storeTimeout) // ends the exchanges in flight
+	})
+}
+
+func TestCrashBehindALoadBalancerForfeitsFewProfilesAndSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usedCount = 20
+		store := slowStore{kvmemory.New()}
+		ctx, crash := context.WithCancel(t.Context())
+		limiters := make([]*Limiter, 10)
+		for index := range limiters {
+			limiters[index] = NewLimiter(ctx, store, config.RequesterLimits{})
+		}
+		for index := range usedCount {
+			countAdmitted(t, 1, limiters[index%len(limiters)])
+			time.Sleep(3 * time.Second)
+		}
+		crash()
+		restarted := newLimiter(t, store, config.RequesterLimits{})
+		if count := usedCount + countAdmitted(t, 200, restarted); count < DefaultProfilesPerDay-maxLeaseSize {
+			t.Errorf("%d profiles were admitted, expected at least %d", count, DefaultProfilesPerDay-maxLeaseSize)
+		}
+		err := restarted.Admit(t.Context(), requesterName, "further")
+		require.ErrorContains(t, err, "were reserved by coordinators that have failed")
+		require.ErrorContains(t, err, "and otherwise in about 23 h 5")
 	})
 }

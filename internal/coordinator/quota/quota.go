@@ -5,7 +5,8 @@
 // A coordinator leases part of the allowance ahead of need, so that a query does not wait for the
 // store. Leases are recalled before a profile is refused. See journal/requester-limits.md.
 //
-// At sign-in a coordinator leases 16 profiles for 30 minutes, and up to 32 for an active requester; its standby leases 4. Unused profiles
+// At sign-in a coordinator leases 16 profiles for 30 minutes, and up to 32 for an active requester; its standby leases 4.
+// Beyond two sign-ins, a further coordinator leases 2, and then as many as it was recently asked for. Unused profiles
 // return at expiry, at shutdown and on a recall. The whole lease counts as used after a crash, a memory snapshot or a
 // pause that ends every connection.
 package quota
@@ -45,12 +46,33 @@ type ExceededError struct {
 	Limit      int
 	Period     string
 	RetryAfter time.Duration
+	// ReservedCount of the profiles that count may not have been queried.
+	ReservedCount int
+	// MaxWait is zero, or the wait if the holders of leases never return them. RetryAfter is then only the time to check again.
+	MaxWait time.Duration
 }
 
 // Error says which limit was reached and what still works.
 func (e *ExceededError) Error() string {
-	return fmt.Sprintf("this account has reached its limit of %d distinct profiles per %s; saved answers and profiles that it has already "+
-		"queried remain available, and a new profile is accepted in %v", e.Limit, e.Period, e.RetryAfter.Round(time.Second))
+	var reservation string
+	if e.ReservedCount > 0 {
+		reservation = fmt.Sprintf(", of which %d were reserved by coordinators that have failed or do not respond", e.ReservedCount)
+	}
+	wait := "in " + formatWait(e.RetryAfter)
+	if e.MaxWait > e.RetryAfter {
+		wait = "if those coordinators respond again, and otherwise in about " + formatWait(e.MaxWait)
+	}
+	return fmt.Sprintf("this account has reached its limit of %d distinct profiles per %s%s; saved answers and profiles that it has already "+
+		"queried remain available, and a new profile is accepted %s", e.Limit, e.Period, reservation, wait)
+}
+
+// formatWait rounds wait up to a minute.
+func formatWait(wait time.Duration) string {
+	minuteCount := (wait + time.Minute - 1) / time.Minute
+	if minuteCount < 60 {
+		return fmt.Sprintf("%d min", minuteCount)
+	}
+	return fmt.Sprintf("%d h %d min", minuteCount/60, minuteCount%60)
 }
 
 // FormatProfileKey returns the key under which canonical counts. The endpoints and the therapy levels of a profile share it.
@@ -156,6 +178,7 @@ func (l *Limiter) startAdmission(ctx context.Context, accountName, profileKey st
 // queueAdmission is startAdmission for a caller that holds the mutex.
 func (l *Limiter) queueAdmission(ctx context.Context, a *account, hashed digest, canDelegate bool) *waiter {
 	now := l.readClock()
+	a.recordRequest(hashed, now)
 	if l.admitAndRenew(a, hashed, now) {
 		return nil
 	}
@@ -198,6 +221,7 @@ func (l *Limiter) RequestLease(requesterName string) <-chan struct{} {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	a := l.getAccount(accountName)
+	a.hasSignedIn = true
 	if a.unusedCount == 0 || a.needsRenewal(l.readClock()) {
 		a.demand = demandSignIn
 		l.startSync(a)

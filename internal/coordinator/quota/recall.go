@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -137,6 +139,12 @@ func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey stri
 		isUnknown = isUnknown || len(stored.leases) > 0 || containsProfile(stored.admissions, digest{}, time.Now(), math.MaxInt64)
 	}
 	return false, isUnknown, nil
+}
+
+// GetLastUse returns the latest time at which requesterName may have had a new profile admitted, or the zero time. A lease counts until its expiry.
+func (l *Limiter) GetLastUse(ctx context.Context, requesterName string) (time.Time, error) {
+	stored, err := readHistory(ctx, l.store, auth.FoldRequester(requesterName), l.readClock())
+	return slices.MaxFunc(append(stored.listTimes(), time.Time{}), time.Time.Compare), err
 }
 
 // Reset clears the history of requesterName and returns how many admissions it held.
