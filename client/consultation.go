@@ -15,6 +15,7 @@ type RecentAnswer struct {
 	Endpoint       string    `json:"endpoint" doc:"In plain words."`
 	Headline       string    `json:"headline"`
 	Therapies      []string  `json:"therapies" doc:"The ranked therapies, best first."`
+	Relaxed        string    `json:"relaxed,omitempty" doc:"Present for the follow-up of a broader query: how profile differs from the patient's."`
 	FollowUpLinks
 }
 

@@ -80,6 +80,9 @@ func printRecentAnswers(command *cobra.Command, apiClient *client.Client, isJSON
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "Saved\tQuery\tProfile\tAnswer")
 	for _, answer := range answers {
+		if answer.Relaxed != "" {
+			answer.Headline = "Broader, with " + answer.Relaxed + ": " + answer.Headline
+		}
 		if len(answer.FollowUps) > 0 {
 			answer.Headline += " [" + answertext.SummarizeFollowUps(answer.FollowUps) + "]"
 		}

@@ -140,19 +140,20 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, err)
 	}
 	if b.hasFollowUps {
-		result.FollowUp = answertext.SummarizeFollowUps(readFollowUps(b.command, b.parser.apiClient, built.ListQueryIDs()...))
+		built.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(b.command, b.parser.apiClient, built.ListQueryIDs()...)})
+		result.FollowUp = answertext.SummarizeFollowUps(built.FollowUps)
 	}
-	result.Summary, result.built = built.Summary, built
+	result.Summary, result.Error, result.built = built.Summary, built.Summary.Incomplete, built
 	if built.IsIncomplete {
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, errIncomplete)
 	}
 	return result, nil
 }
 
-// buildConsultation submits the row as the source of its profile, so that a repeat finds its answer although the interpretation has changed.
+// buildConsultation submits the row and --therapy-level as the source of its profile, so that a repeat finds its answer although the interpretation has changed.
 func (b *boardRun) buildConsultation(ctx context.Context, patient boardlist.Patient, tumor client.Profile) (*consultation.Consultation, error) {
 	row, _ := json.Marshal(client.BoardRow(patient.Values)) // strings always encode
-	exact, err := b.fetch(client.WithSource(ctx, row), fmt.Sprintf("%s-%d", b.idPrefix, patient.RowNumber), tumor)
+	exact, err := b.fetch(client.WithSource(ctx, append(row, b.parser.statedLevel...)), fmt.Sprintf("%s-%d", b.idPrefix, patient.RowNumber), tumor)
 	if err != nil {
 		return nil, err
 	}

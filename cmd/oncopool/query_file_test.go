@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -9,6 +10,9 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/boardlist"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -103,5 +107,34 @@ func TestCoordinatorWithoutADefinitionClassifiesTheDrugs(t *testing.T) {
 	expectErrorWith(t, runListCommand(url, "Dx,Prior\nlung adenocarcinoma,carboplatin"), "HTTP 422")
 	if requests := getRequests(); !strings.Contains(requests, `{"cancer_type":"LUAD","prior_therapies":["carboplatin"]}`) {
 		t.Errorf("the requests are %s, expected the drug's name", requests)
+	}
+}
+
+func TestStatedTherapyLevelIsPartOfARowsSource(t *testing.T) {
+	sources := map[string]bool{}
+	for _, level := range []string{"", "class", "regimen"} {
+		run := boardRun{parser: &localParser{}, fetch: func(ctx context.Context, _ string, _ client.Profile) (*client.Answer, error) {
+			sources[client.GetSourceDigest(ctx)] = true
+			return nil, io.EOF
+		}}
+		if level != "" {
+			require.NoError(t, run.parser.setTherapyLevel(level))
+		}
+		_, err := run.buildConsultation(t.Context(), boardlist.Patient{}, client.Profile{})
+		require.ErrorContains(t, err, "EOF")
+	}
+	require.Equal(t, len(sources), 3)
+}
+
+func TestTherapyCSVHasTheNotesAndTheIncompletenessOfAConsultation(t *testing.T) {
+	result := &consultation.Result{Answer: &client.Answer{}, View: &answertext.AnswerView{}}
+	built := &consultation.Consultation{Exact: result, Broader: result, Notes: []string{"Rely on the broader answer."}, IsIncomplete: true}
+	built.SetFollowUpLinks(client.FollowUpLinks{FollowUps: []client.FollowUp{{State: client.FollowUpChanged, QueryID: "q2", Headline: "taxane is suggested"}}})
+	var table strings.Builder
+	require.NoError(t, writeConsultationTherapyCSV(&table, built))
+	for _, expected := range []string{"Rely on the broader answer.", "Incomplete", "q2 (taxane is suggested)"} {
+		if strings.Count(table.String(), expected) != 2 {
+			t.Errorf("expected %q in both rows of\n%s", expected, &table)
+		}
 	}
 }

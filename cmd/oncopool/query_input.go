@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type localParser struct {
 	isGeneBySymbol map[string]bool
 	// lacksDefinition is set during an upgrade, if the coordinator does not serve the definition yet. The built-in one then applies.
 	lacksDefinition bool
+	// statedLevel is "" unless setTherapyLevel was called.
+	statedLevel string
 }
 
 // newLocalParser leaves the default endpoint to the coordinator.
@@ -47,7 +50,7 @@ func newLocalParser(ctx context.Context, apiClient *client.Client) (*localParser
 // setTherapyLevel overrides the network's consultation_level.
 func (p *localParser) setTherapyLevel(text string) error {
 	level, err := notation.NormalizeTherapyLevel(text)
-	p.RefinesProfiles = level == profile.LevelRegimen
+	p.RefinesProfiles, p.statedLevel = level == profile.LevelRegimen, cmp.Or(level, profile.LevelClass)
 	return err
 }
 

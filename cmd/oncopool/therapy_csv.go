@@ -31,7 +31,7 @@ func writeAnswerTherapyCSV(writer io.Writer, response *client.Response) error {
 }
 
 func writeConsultationTherapyCSV(writer io.Writer, built *consultation.Consultation) error {
-	return writeTherapyCSV(writer, []boardResult{{built: built}})
+	return writeTherapyCSV(writer, []boardResult{{built: built, Error: built.Summary.Incomplete, FollowUp: answertext.SummarizeFollowUps(built.FollowUps)}})
 }
 
 // writeTherapyCSV writes each patient's exact answer, and then the broader one. A failed query has a row with its error.
@@ -40,7 +40,7 @@ func writeTherapyCSV(writer io.Writer, patients []boardResult) error {
 	for _, patient := range patients {
 		rows := []map[string]string{{"profile": patient.Profile}}
 		if patient.built != nil {
-			rows = slices.Concat(listTherapyRows(patient.built.Exact), listTherapyRows(patient.built.Broader))
+			rows = slices.Concat(listTherapyRows(patient.built, patient.built.Exact), listTherapyRows(patient.built, patient.built.Broader))
 		}
 		for _, cells := range rows {
 			cells["label"], cells["not_read"], cells["follow_up"], cells["error"] = patient.Label, patient.NotRead, patient.FollowUp, patient.Error
@@ -56,12 +56,12 @@ func writeTherapyCSV(writer io.Writer, patients []boardResult) error {
 }
 
 // listTherapyRows returns cells by column, and nothing for a nil result. An answer without figures has one row without a therapy.
-func listTherapyRows(result *consultation.Result) (rows []map[string]string) {
+func listTherapyRows(built *consultation.Consultation, result *consultation.Result) (rows []map[string]string) {
 	if result == nil {
 		return nil
 	}
 	answer, view := result.Answer, result.View
-	cautions := slices.Concat(view.Caveats, view.Warnings)
+	cautions := built.ListCautions(result)
 	for _, reason := range view.Reasons {
 		cautions = append(cautions, reason.Text)
 	}

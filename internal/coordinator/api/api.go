@@ -125,6 +125,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	s.registerFailoverOperation()
 	s.registerExplainOperation()
 	s.registerLookupOperations()
+	allowAdditionalResponseMembers(s.api.OpenAPI())
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))
 	routes, err := compressResponses(mux)
@@ -283,7 +284,7 @@ func (s *server) authorizeRequest(request *http.Request, rule access) (auth.Sess
 	if rule.role != "" && session.Role != rule.role {
 		return auth.Session{}, newProblem(http.StatusForbidden, "this request needs the %s role, and the token of %s has the %s role", rule.role, session.Requester(), session.Role)
 	}
-	return session, nil
+	return session, s.checkRoleChange(request.Context(), &session)
 }
 
 // describeDocument returns the OpenAPI response of an operation that writes the exact bytes of a T.

@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
+	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -36,6 +37,11 @@ type consultationRequest struct {
 	QueryID  string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the exact query. The other ids start with it."`
 	Profile  profileInput `json:"profile"`
 	FollowUp bool         `json:"follow_up,omitempty" doc:"Request a follow-up for the exact query and each broader one, but not for their other endpoints."`
+}
+
+type consultationPath struct {
+	QueryID       string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
+	HasFixedLevel bool   `query:"fixed_level" doc:"Return the answer of query_id with its other endpoints, and neither the one by drug class nor a broader one."`
 }
 
 type consultationOutput = output[*consultation.Consultation]
@@ -114,7 +120,7 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	}
 	linksMutex.Lock()
 	defer linksMutex.Unlock()
-	result.FollowUpLinks = links
+	result.SetFollowUpLinks(links)
 	return &consultationOutput{result}, nil
 }
 
@@ -138,17 +144,18 @@ func (s *server) submitPart(ctx context.Context, body queryRequest, adjustQuery 
 	return document, nil
 }
 
-func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consultationOutput, error) {
+func (s *server) getConsultation(ctx context.Context, input *consultationPath) (*consultationOutput, error) {
 	exact, err := s.readRecord(ctx, input.QueryID, "answer")
 	if err != nil {
 		return nil, err
 	}
-	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
-	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) {
-		return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
-	})
+	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true, HasFixedLevel: input.HasFixedLevel}
+	origin, relaxed, err := s.readOrigin(ctx, exact.Inputs)
 	if err != nil {
 		return nil, err
+	}
+	if origin != nil || input.HasFixedLevel || followup.GetFirstID(exact.Inputs) != "" { // such an id has no broader queries
+		request.Interpretation.Relaxations = nil
 	}
 	var links client.FollowUpLinks
 	var linkReader errgroup.Group
@@ -163,7 +170,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 	if relaxed != "" {
 		result.Origin, result.Exact.Relaxed = origin, relaxed
 	}
-	result.FollowUpLinks = links
+	result.SetFollowUpLinks(links)
 	return &consultationOutput{result}, nil
 }
 
@@ -178,13 +185,25 @@ func (s *server) newPartReader(exactID string, exact *answer.Record) consultatio
 		}
 		// Anyone can choose a derived id, so its answer counts only with the expected hospital and profile.
 		record, err := s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
-		if isAbsentOrForbidden(err) || err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !definition.CanBeRecordedAs(tumor, record.Inputs.Profile) && !hasSource(ctx, record.Inputs)) {
+		if isAbsentOrForbidden(err) || err == nil && (!auth.IsSameHospital(record.Inputs.Hospital, exact.Inputs.Hospital) || !s.canBeSavedAs(tumor, record.Inputs.Profile) && !hasSource(ctx, record.Inputs)) {
 			return nil, consultation.ErrNotAsked
 		} else if err != nil {
 			return nil, err
 		}
 		return decodeAnswer(record.AnswerJSON())
 	}
+}
+
+// canBeSavedAs reports whether a further query with tumor can have the profile recorded. Its submission normalizes tumor,
+// which changes it if the exact query was saved by another release.
+func (s *server) canBeSavedAs(tumor, recorded client.Profile) bool {
+	if definition.CanBeRecordedAs(tumor, recorded) {
+		return true
+	}
+	active := s.GetDefinitions().Active
+	current, err := active.NormalizeProfile(tumor, acceptAnyGene)
+	currentRecorded, recordedErr := active.NormalizeProfile(recorded, acceptAnyGene)
+	return err == nil && recordedErr == nil && definition.CanBeRecordedAs(current, currentRecorded)
 }
 
 // isAbsentOrForbidden reports whether readRecord has found that the caller has no answer under the id.

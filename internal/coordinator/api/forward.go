@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -91,8 +92,8 @@ func (s *server) awaitEntry(authorized *caller, body []byte) (*forwardedResponse
 	request, startedAt := authorized.request, authorized.getStartTime()
 	forwarded := forwardedRequest{
 		Session: authorized.session.Export(), Grant: s.newGrant(authorized), DefaultQueryID: client.NewQueryID(),
-		Method: request.Method, URI: request.URL.RequestURI(), RemoteAddress: request.RemoteAddr,
-		SourceDigest: request.Header.Get(client.SourceHeader), Body: body,
+		Method: request.Method, URI: replaceInvalidUTF8(request.URL.RequestURI()), RemoteAddress: request.RemoteAddr,
+		SourceDigest: replaceInvalidUTF8(request.Header.Get(client.SourceHeader)), Body: body,
 	}
 	// An entry holds a lease of each limited requester's allowance.
 	affinity := authorized.session.Requester()
@@ -122,6 +123,9 @@ func (s *server) awaitEntry(authorized *caller, body []byte) (*forwardedResponse
 		return nil, request.Context().Err()
 	}
 }
+
+// replaceInvalidUTF8 makes text a valid CBOR string. No valid parameter or header has the replacement either, so the response stays the same.
+func replaceInvalidUTF8(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // readTimeout returns the timeout_ms of body if it has a valid one. The entry validates the body.
 func readTimeout(body []byte) time.Duration {

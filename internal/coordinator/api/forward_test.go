@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -103,4 +104,14 @@ func TestForwardedSessionIsTheSame(t *testing.T) {
 	f.handlers = [2]http.Handler{forwarder.entry, forwarder.entry}
 	require.Equal(t, len(forwarder.requests), 1)
 	require.Equal(t, forwarded, f.expect(200, f.clinician, "GET /v1/session", "").Body.String())
+}
+
+func TestForwardedRequestWithInvalidUTF8GetsTheEntrysStatus(t *testing.T) {
+	f, _ := newForwardingFixture(t, config.Network{})
+	f.expect(200, f.clinician, postQuery+"?ward=caf\xe9", formatQuery("q1", "V600E"))
+	request := httptest.NewRequest(http.MethodPost, "/v1/queries", strings.NewReader(formatQuery("q2", "V600E")))
+	request.Header = http.Header{"Authorization": {"Bearer " + f.clinician}, client.SourceHeader: {"caf\xe9"}}
+	response := httptest.NewRecorder()
+	f.handlers[0].ServeHTTP(response, request)
+	require.Equal(t, response.Code, http.StatusUnprocessableEntity)
 }

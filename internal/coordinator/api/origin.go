@@ -5,9 +5,28 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/coordinator/consultation"
+	"tolvera.example/oncopool/internal/coordinator/followup"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 )
+
+// readOrigin is findOrigin with the caller's access. A follow-up has the origin of the answer that it follows.
+func (s *server) readOrigin(ctx context.Context, part *answer.Inputs) (origin *consultation.Origin, relaxed string, _ error) {
+	getRecord := func(queryID string) (*answer.Record, error) {
+		return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
+	}
+	if firstID := followup.GetFirstID(part); firstID != "" {
+		first, err := getRecord(firstID)
+		if isAbsentOrForbidden(err) {
+			return nil, "", nil
+		} else if err != nil {
+			return nil, "", err
+		}
+		part = first.Inputs
+	}
+	return s.findOrigin(part, getRecord)
+}
 
 // findOrigin returns the exact query of the consultation that part is a further query of, and how part's profile is relaxed.
 // Anyone can choose a derived id, so origin is nil unless the hospital and the profile are those that the id stands for.
@@ -28,7 +47,7 @@ func (s *server) findOrigin(part *answer.Inputs, getRecord func(queryID string) 
 			expected, relaxed = step.Profile, strings.Join(step.Changes, ", ")
 		}
 	}
-	if hasSource(consultation.WithStepSource(context.Background(), exact.Inputs.Profile, stepName), part) && !definition.CanBeRecordedAs(expected, part.Profile) {
+	if hasSource(consultation.WithStepSource(context.Background(), exact.Inputs.Profile, stepName), part) && !s.canBeSavedAs(expected, part.Profile) {
 		expected, relaxed = part.Profile, strings.Join(definition.ListChanges(exact.Inputs.Profile, part.Profile), ", ")
 	}
 	if consultation.IsClassLevelID(part.QueryID) {
@@ -37,7 +56,7 @@ func (s *server) findOrigin(part *answer.Inputs, getRecord func(queryID string) 
 	if endpoint != "" {
 		expected.Endpoint = endpoint
 	}
-	if exact.Inputs.Hospital != part.Hospital || !definition.CanBeRecordedAs(expected, part.Profile) || stepName != "" && relaxed == "" {
+	if !auth.IsSameHospital(exact.Inputs.Hospital, part.Hospital) || !s.canBeSavedAs(expected, part.Profile) || stepName != "" && relaxed == "" {
 		return nil, "", nil
 	}
 	return &consultation.Origin{QueryID: exactID, Profile: exact.Inputs.Profile}, relaxed, nil

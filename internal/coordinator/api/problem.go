@@ -106,7 +106,7 @@ func (s *server) convertError(err error) *problem {
 		return result
 	}
 	if exceeded, ok := errors.AsType[*quota.ExceededError](err); ok {
-		result := newProblem(http.StatusTooManyRequests, "profile: %v", exceeded)
+		result := newProblem(http.StatusTooManyRequests, "%v", exceeded)
 		result.RetryAfter = exceeded.RetryAfter
 		return result
 	}

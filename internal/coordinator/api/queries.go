@@ -133,7 +133,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	switch {
 	case err != nil:
 		return nil, err
-	case record.Inputs.Hospital != query.Principal.Hospital:
+	case !auth.IsSameHospital(record.Inputs.Hospital, query.Principal.Hospital):
 		return nil, newProblem(http.StatusConflict, "query_id: another hospital has used %q; choose another id", query.ID)
 	case !isRepeat(record.Inputs, &query):
 		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
@@ -226,7 +226,7 @@ func (s *server) readRecordWith(
 	}
 	session := getSession(ctx)
 	if session.Role != auth.RoleAuditor {
-		if record.Inputs.Hospital != session.Hospital {
+		if !auth.IsSameHospital(record.Inputs.Hospital, session.Hospital) {
 			return nil, newProblem(http.StatusForbidden, "query_id: %q belongs to another hospital than that of %s", queryID, session.Requester())
 		}
 		s.Logger.Info("answer read", "requester", session.Requester(), "query_id", queryID)

@@ -146,13 +146,17 @@ func (s *server) readRecentAnswer(ctx context.Context, queryID string, mustBeSub
 	if err != nil {
 		return client.RecentAnswer{}, err
 	}
+	_, relaxed, err := s.readOrigin(ctx, record.Inputs)
+	if err != nil {
+		return client.RecentAnswer{}, err
+	}
 	view, therapies := answertext.NewView(shown), []string{}
 	for _, row := range shown.Ranking {
 		therapies = append(therapies, row.Therapy)
 	}
 	return client.RecentAnswer{
 		QueryID: queryID, CreatedAt: saved.CreatedAt, Profile: saved.Profile, CancerTypeName: s.GetDefinitions().Active.Vocabulary.GetCancerTypeName(saved.Profile.CancerType),
-		Endpoint: view.Endpoint, Headline: view.Headline, Therapies: therapies, FollowUpLinks: links,
+		Endpoint: view.Endpoint, Headline: view.Headline, Therapies: therapies, Relaxed: relaxed, FollowUpLinks: links,
 	}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -42,7 +43,7 @@ func (s *server) findRepeatedRecord(ctx context.Context, query *backend.Query, r
 	ctx, cancel := context.WithTimeout(ctx, query.Timeout)
 	defer cancel()
 	record, err := s.Backend.Get(ctx, query.ID)
-	if errors.Is(err, backend.ErrNotFound) || err == nil && (record.Inputs.Hospital != query.Principal.Hospital || !isRepeat(record.Inputs, query)) {
+	if errors.Is(err, backend.ErrNotFound) || err == nil && (!auth.IsSameHospital(record.Inputs.Hospital, query.Principal.Hospital) || !isRepeat(record.Inputs, query)) {
 		return nil, refusal
 	}
 	return record, err

@@ -74,3 +74,17 @@ func TestRefusalDuringARecallPrecedesTheDeadline(t *testing.T) {
 		time.Sleep(time.Second) // ends the exchanges in flight
 	})
 }
+
+func TestAuditorJWTWaitsForTheClinicianJWTToExpire(t *testing.T) {
+	f, signToken := newProviderFixture(t)
+	f.expect(200, f.clinician, postQuery, formatQuery("other", "V600K"))
+	auditor := signToken("audit", jwt.MapClaims{"sub": "ann"})
+	f.expect(200, auditor, "GET /v1/queries/other/packets", "")
+	f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "Ann"}), postQuery, formatQuery("own", "V600E"))
+	f.expect(403, auditor, "GET /v1/queries/other/packets", "", "both roles")
+	f.expect(403, auditor, "GET /v1/queries/other", "", "both roles")
+	for _, handler := range f.handlers {
+		handler.(*Handler).server.GetTime = func() time.Time { return time.Now().Add(roleChangeDelay + time.Hour) }
+	}
+	f.expect(200, auditor, "GET /v1/queries/other/packets", "")
+}

@@ -55,9 +55,9 @@ type Consultation struct {
 	IsIncomplete bool    `json:"is_incomplete" doc:"Whether a further query failed. Repeat the request to complete it."`
 	IsRefused    bool    `json:"is_refused,omitempty" doc:"Whether a further query was refused, as at the daily limit, so that an immediate repetition adds nothing."`
 	CanRetry     bool    `json:"can_retry,omitempty" doc:"Whether a consultation under a new id may get further, once the sites that were not heard are back."`
-	Origin       *Origin `json:"origin,omitempty" doc:"Present if the id that was read is a broader query of another consultation. exact.relaxed then says how it differs."`
+	Origin       *Origin `json:"origin,omitempty" doc:"Present if the id that was read is a broader query of another consultation, or the follow-up of one. exact.relaxed then says how it differs."`
 	Summary      Summary `json:"summary"`
-	// Build leaves FollowUpLinks to its caller.
+	// Build leaves FollowUpLinks to SetFollowUpLinks.
 	client.FollowUpLinks
 }
 
@@ -284,7 +284,11 @@ func (b *builder) broadenProfile(ctx context.Context) {
 func (b *builder) takeStep(ctx context.Context, step definition.Relaxation) *Result {
 	result, err := b.fetchStep(ctx, step)
 	if err != nil {
-		b.recordFailure("The query with "+strings.Join(step.Changes, ", "), err)
+		subject := "The query with " + strings.Join(step.Changes, ", ")
+		if errors.Is(err, ErrNotAsked) { // as after a refusal at the daily limit, of which the store has no record
+			b.Notes = append(b.Notes, subject+" was not asked, so broader evidence may exist.")
+		}
+		b.recordFailure(subject, err)
 		b.laterSteps = nil
 		return nil
 	}

@@ -25,6 +25,7 @@ type Summary struct {
 	Cautions        string `json:"cautions" doc:"That answer's caveats, reasons and warnings, a disagreement of the endpoints, and the notes."`
 	QueryID         string `json:"query_id"`
 	NotMatched      string `json:"not_matched" doc:"The statements that selected no patients, from the broader answer if there is one."`
+	Incomplete      string `json:"incomplete,omitempty" doc:"Present if a further query has failed or was refused. An escalation is then not the consultation's result."`
 }
 
 // SummaryColumns holds the JSON names of the members that follow the label in an export. NotMatched is an export's last column.
@@ -41,6 +42,9 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 	summary := Summary{
 		Profile: exact.Profile.String(), PriorTherapies: strings.Join(exact.Profile.PriorTherapies, ", "), Endpoint: view.Endpoint,
 		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: queryID,
+	}
+	if c.IsIncomplete {
+		summary.Incomplete = "Incomplete, because a further query has no answer yet."
 	}
 	unmatched := slices.Clone(exact.Profile.Qualifiers)
 	if len(exact.Profile.Context) > 0 {
@@ -59,16 +63,33 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 		}
 	}
 	summary.Leader, summary.NotMatched = strings.Join(figures, "; "), strings.Join(view.NotMatched, "; ")
-	cautions := slices.Clone(view.Caveats)
-	if view.CanRetry {
+	cautions := c.ListCautions(closest)
+	if c.Broader != nil && c.Exact.View.HasFigures() {
+		for _, caution := range c.ListCautions(c.Exact) {
+			if !slices.Contains(cautions, caution) {
+				cautions = append(cautions, "For the exact profile: "+caution)
+			}
+		}
+	}
+	if len(view.Ranked) == 0 && view.HasFigures() {
+		cautions = append(cautions, "Refer the case for expert review; the full answer has the figures.")
+	}
+	summary.Cautions = strings.Join(cautions, " ")
+	return summary
+}
+
+// ListCautions returns the sentences that qualify result, which is c.Exact or c.Broader. Every table of a consultation shows them.
+func (c *Consultation) ListCautions(result *Result) []string {
+	cautions := slices.Clone(result.View.Caveats)
+	if result.View.CanRetry && !c.isFollowedUp() {
 		cautions = append(cautions, "Ask again once the sites are back.")
 	}
-	for _, warning := range view.Warnings {
+	for _, warning := range result.View.Warnings {
 		cautions = append(cautions, "Warning: "+strings.TrimSuffix(warning, ".")+".")
 	}
-	if closest.Endpoints != nil && closest.Endpoints.Disagreement != "" {
-		cautions = append(cautions, closest.Endpoints.Disagreement)
-		for _, column := range closest.Endpoints.Columns {
+	if result.Endpoints != nil && result.Endpoints.Disagreement != "" {
+		cautions = append(cautions, result.Endpoints.Disagreement)
+		for _, column := range result.Endpoints.Columns {
 			for _, warning := range column.Warnings {
 				cautions = append(cautions, fmt.Sprintf("Warning for %q: %s.", column.Endpoint, strings.TrimSuffix(warning, ".")))
 			}
@@ -77,18 +98,34 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 	if !c.Exact.View.HasFigures() && c.Exact.hasFigures() {
 		cautions = append(cautions, "The exact profile has figures for another outcome.")
 	}
-	cautions = append(cautions, c.Notes...)
-	if len(view.Ranked) == 0 && view.HasFigures() {
-		cautions = append(cautions, "Refer the case for expert review; the full answer has the figures.")
+	for _, note := range c.Notes {
+		if !slices.Contains(cautions, note) {
+			cautions = append(cautions, note)
+		}
 	}
-	summary.Cautions = strings.Join(cautions, " ")
-	return summary
+	return cautions
+}
+
+// isFollowedUp reports whether the network asks again by itself, or has done so with another result.
+func (c *Consultation) isFollowedUp() bool {
+	return slices.ContainsFunc(c.FollowUps, func(f client.FollowUp) bool {
+		return f.State == client.FollowUpPending || f.State == client.FollowUpChanged
+	})
+}
+
+// SetFollowUpLinks sets c.FollowUpLinks, on which c.Summary depends.
+func (c *Consultation) SetFollowUpLinks(links client.FollowUpLinks) {
+	c.FollowUpLinks = links
+	c.Summary = c.buildSummary(c.Summary.QueryID)
 }
 
 // WriteText writes the consultation for a terminal.
 func (c *Consultation) WriteText(writer io.Writer) error {
 	text := &bytes.Buffer{}
-	isFollowedUp := slices.ContainsFunc(c.FollowUps, func(f client.FollowUp) bool { return f.State == client.FollowUpPending })
+	isFollowedUp := c.isFollowedUp()
+	if c.Exact.Relaxed != "" {
+		text.WriteString(formatRelaxedBanner(c.Exact.Relaxed))
+	}
 	c.Exact.writeText(text, isFollowedUp)
 	if len(c.Steps) > 0 {
 		text.WriteString("\nBroader queries:\n")
@@ -97,7 +134,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 		fmt.Fprintf(text, "  %s: %s (%s)\n", step.Relaxed, step.Headline, step.QueryID)
 	}
 	if c.Broader != nil {
-		fmt.Fprintf(text, "\n--- Closest evidence, not this patient's exact profile: %s ---\n\n", c.Broader.Relaxed)
+		text.WriteString("\n" + formatRelaxedBanner(c.Broader.Relaxed))
 		c.Broader.writeText(text, isFollowedUp)
 	}
 	for _, note := range c.Notes {
@@ -105,6 +142,11 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	}
 	text.WriteString(answertext.FormatFollowUpLinks(c.FollowUpLinks))
 	return answertext.WritePrintable(writer, text)
+}
+
+// formatRelaxedBanner returns the lines that precede a broader answer in a terminal.
+func formatRelaxedBanner(relaxed string) string {
+	return "--- Closest evidence, not this patient's exact profile: " + relaxed + " ---\n\n"
 }
 
 // writeText ignores errors, because a bytes.Buffer does not fail. If isFollowedUp is set, it advises no retry.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -83,6 +84,7 @@ func NewIndex(ctx context.Context, store kv.Client, logger *slog.Logger) *Index 
 
 // AddQuery records that requester got the answer of queryID. It does not wait for the store.
 func (x *Index) AddQuery(requester, queryID string) {
+	requester = selectListName(requester)
 	added := entry{queryID, time.Now().UnixMilli()}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -100,6 +102,7 @@ func (x *Index) AddQuery(requester, queryID string) {
 // WaitForWrite writes requester's list at once. It returns when the list holds queryID from AddQuery, when a write
 // fails or when ctx is done. In the last two cases the background writer still has the id.
 func (x *Index) WaitForWrite(ctx context.Context, requester, queryID string) {
+	requester = selectListName(requester)
 	for slices.ContainsFunc(x.copyPending(requester), func(e entry) bool { return e.QueryID == queryID }) {
 		select {
 		case result := <-x.writes.DoChan(requester, func() (any, error) {
@@ -119,27 +122,34 @@ func (x *Index) WaitForWrite(ctx context.Context, requester, queryID string) {
 // ListQueryIDs returns requester's latest maxCount query ids, newest first, with those that this coordinator has not written yet.
 // isOnlyIndexed holds the ids that only an index entry lists. Another requester may have won the race for such an id.
 func (x *Index) ListQueryIDs(ctx context.Context, requester string, maxCount int) (queryIDs []string, isOnlyIndexed map[string]bool, err error) {
-	unwritten := x.copyPending(requester) // before the read, so that a write in between hides nothing
-	var submissions []entry
-	var listing errgroup.Group
-	listing.Go(func() (err error) {
-		submissions, err = x.listSubmissions(ctx, requester, maxCount)
-		return err
-	})
-	register, err := x.store.ReadRegister(ctx, keyPrefix+requester)
-	if err := cmp.Or(err, listing.Wait()); err != nil {
+	names := slices.Compact([]string{auth.FoldRequester(requester), requester}) // earlier entries are under the name as it is written
+	confirmed, submissions := make([][]entry, len(names)), make([][]entry, len(names))
+	var readers errgroup.Group
+	for index, name := range names {
+		readers.Go(func() (err error) {
+			submissions[index], err = x.listSubmissions(ctx, name, maxCount)
+			return err
+		})
+		readers.Go(func() error {
+			unwritten := x.copyPending(name) // before the read, so that a write in between hides nothing
+			register, err := x.store.ReadRegister(ctx, keyPrefix+name)
+			if err == nil {
+				confirmed[index], err = mergeEntries(register.Data, unwritten, maxCount)
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
 		return nil, nil, fmt.Errorf("read the recent queries: %w", err)
 	}
-	confirmed, _ := mergeEntries(register.Data, unwritten, maxCount) // the next call returns the same error
-	isOnlyIndexed = collectQueryIDs(submissions)
-	for _, listed := range confirmed {
+	isOnlyIndexed = collectQueryIDs(slices.Concat(submissions...))
+	for _, listed := range slices.Concat(confirmed...) {
 		delete(isOnlyIndexed, listed.QueryID)
 	}
-	entries, err := mergeEntries(register.Data, append(submissions, unwritten...), maxCount)
-	for _, listed := range entries {
+	for _, listed := range selectNewestEntries(slices.Concat(slices.Concat(confirmed...), slices.Concat(submissions...)), maxCount) {
 		queryIDs = append(queryIDs, listed.QueryID)
 	}
-	return queryIDs, isOnlyIndexed, err
+	return queryIDs, isOnlyIndexed, nil
 }
 
 // Flush writes every pending list, or as many as it can until ctx is done.
@@ -223,6 +233,11 @@ func mergeEntries(data []byte, added []entry, maxCount int) ([]entry, error) {
 	}
 	entries := slices.Concat(added, stored.Entries)
 	slices.Reverse(entries[:len(added)])
+	return selectNewestEntries(entries, maxCount), nil
+}
+
+// selectNewestEntries sorts entries, and returns the first maxCount with distinct ids. Entries of one time keep their order.
+func selectNewestEntries(entries []entry, maxCount int) []entry {
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(b.Time, a.Time) })
 	seen := map[string]bool{}
 	entries = slices.DeleteFunc(entries, func(e entry) bool {
@@ -230,5 +245,5 @@ func mergeEntries(data []byte, added []entry, maxCount int) ([]entry, error) {
 		seen[e.QueryID] = true
 		return isRepeated
 	})
-	return entries[:min(len(entries), maxCount)], nil
+	return entries[:min(len(entries), maxCount)]
 }
