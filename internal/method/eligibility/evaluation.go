@@ -340,7 +340,7 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 }
 
 // askForPredictedVariant restricts the available members if a gene or a region of the profile can be the variant of a negative predictor.
-// A gene that selects the members is not read as one of its rare resistant variants.
+// A gene that selects the members is not read as one of its rare resistant variants, unless the profile speaks of resistance.
 func (e *evaluation) askForPredictedVariant(assessment *Assessment, available memberSet) {
 	for _, predictor := range e.negativePredictors {
 		covered := predictor.covered & available
@@ -351,8 +351,9 @@ func (e *evaluation) askForPredictedVariant(assessment *Assessment, available me
 			}
 			isMatched := slices.Contains(e.patient.Biomarkers, finding)
 			selectsMembers := slices.ContainsFunc(e.uses, func(use boundRule) bool { return use.covered&covered != 0 && use.canNameFinding(finding, nil) })
+			isLikely := profile.IsSequenceChange(finding) || predictor.IsUsualVariant || slices.ContainsFunc(loadRules().resistanceTerms, e.patient.hasQualifier)
 			switch {
-			case isMatched && predictor.UnlessMatched, selectsMembers && !profile.IsSequenceChange(finding) && !predictor.IsUsualVariant:
+			case isMatched && predictor.UnlessMatched, selectsMembers && !isLikely:
 			case covered == available || e.isClass() && !isMatched:
 				assessment.Objection = cmp.Or(assessment.Objection,
 					fmt.Sprintf("%s can be a variant that is resistant to it, such as %s; enter the variant", finding, variant))

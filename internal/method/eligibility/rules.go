@@ -58,6 +58,8 @@ type ruleFile struct {
 
 	// pretreatedTerms holds the qualifiers of the fact is_pretreated, and those of Failures.
 	pretreatedTerms []string
+	// resistanceTerms holds the qualifiers of the fact names_resistance.
+	resistanceTerms []string
 }
 
 // loadRules returns the built-in rules, with each group replaced by its members. The caller must not modify them.
@@ -80,6 +82,7 @@ var loadRules = sync.OnceValue(func() *ruleFile {
 		s.class = drug.FindListedDrugs(s.Drugs[0])[0].Class
 	}
 	file.Hotspots, file.pretreatedTerms = file.expandFindings(file.Hotspots), file.expandGroups("is_pretreated")
+	file.resistanceTerms = file.expandGroups("names_resistance")
 	for _, r := range file.Failures {
 		file.pretreatedTerms = append(file.pretreatedTerms, r.Qualifiers...)
 	}
@@ -88,7 +91,8 @@ var loadRules = sync.OnceValue(func() *ruleFile {
 
 // DependsOnQualifier reports whether qualifier can change an assessment for a cancer type with the OncoTree codes of lineage.
 func DependsOnQualifier(lineage []string, qualifier string) bool {
-	return slices.Contains(loadRules().pretreatedTerms, qualifier) || hasRuleIn(lineage, func(r *rule) bool {
+	isReadByCode := slices.Contains(loadRules().pretreatedTerms, qualifier) || slices.Contains(loadRules().resistanceTerms, qualifier)
+	return isReadByCode || hasRuleIn(lineage, func(r *rule) bool {
 		return slices.Contains(r.Qualifiers, qualifier) || slices.Contains(r.ExceptQualifiers, qualifier)
 	})
 }

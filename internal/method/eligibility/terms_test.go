@@ -13,7 +13,7 @@ import (
 
 // A term that the grammar accepts and that nobody has classified would be shown to the reader and ignored by the rules.
 func TestEveryTermIsReadOrDeclaredNeutral(t *testing.T) {
-	read := slices.Clone(loadRules().pretreatedTerms)
+	read := slices.Concat(loadRules().pretreatedTerms, loadRules().resistanceTerms)
 	for _, r := range loadRules().listRules() {
 		read = slices.Concat(read, r.Qualifiers, r.ExceptQualifiers)
 	}

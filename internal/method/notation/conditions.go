@@ -13,7 +13,7 @@ type condition struct{ term, pattern string }
 
 const zygosityPattern = `(?:,? \(?(?:(?:hetero|homo)zygous|carrier|(?:poor|intermediate) metaboli[sz]er)\)?)*`
 
-// The clinical rules read those before "hla a02 positive".
+// The clinical rules read those before "normal lvef".
 var conditions = []condition{
 	{"dpd deficiency", `(?:partial |complete )?(?:dpd|dihydropyrimidine dehydrogenase) deficien(?:t|cy)|dpyd (?:poor|intermediate) metaboli[sz]er|` +
 		`dpyd:? ?(?:\*1/)?\*(?:2a|13)(?:/\*(?:1|2a|13))?` + zygosityPattern},
@@ -28,7 +28,7 @@ var conditions = []condition{
 	{"adjuvant", `adjuvant(?: setting| intent)?`},
 	{"neoadjuvant", `neo-?adjuvant(?: setting| intent)?`},
 	{"hla a02 negative", `hla[ -]a\*?0?2(?::01)?[ -]neg(?:ative)?`},
-	{"hla a02 positive", `hla-a\*0?2(?::01)?[ -]pos(?:itive)?`},
+	{"hla a02 positive", `hla[ -]a\*?0?2(?::01)?[ -]pos(?:itive)?`},
 	{"normal lvef", `normal lvef|lvef:? (?:of )?(?:>=? ?)?[5-8]\d ?%`},
 	{"age", `aged?:? ?\d\d|\d\d[ -]?(?:y/?o|years?[ -]old)`},
 	{"grade", `(?:nottingham |nuclear |histologic )?grade:? ?(?:[1-4]|I{1,3}|IV)|gleason(?: score)?:? ?\d[\d+= ]*`},

@@ -76,6 +76,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		}
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
+	if inputs.MethodVersion >= answer.MethodVersion5 && inputs.CreatedAt.Unix()%5 == 2 {
+		markBestTherapyOffTarget(guidance.Assessments, inputs.Sites)
+	}
 	decision := answer.NewDecision(new(suggestion.FitCache).Decide(&suggestion.Inputs{
 		MethodVersion: inputs.MethodVersion,
 		SpansTissues:  inputs.Profile.CancerType == "",
@@ -89,6 +92,17 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		decision.Warnings = append(decision.Warnings, profile.Warning{Code: code, Therapy: choose(random, "", "therapy_0", "therapy_1"), Message: "A warning: " + code + "."})
 	}
 	return decision
+}
+
+// markBestTherapyOffTarget gives the therapy with the most responders a target that the profile does not state.
+func markBestTherapyOffTarget(assessments []suggestion.Assessment, sites []evidence.SiteResult) {
+	responderCounts := make([]int32, len(assessments))
+	for _, packet := range evidence.ListPackets(sites) {
+		for therapy, count := range packet.Responders {
+			responderCounts[therapy] += count
+		}
+	}
+	assessments[slices.Index(responderCounts, slices.Max(responderCounts))] = suggestion.Assessment{Standing: "off_target", UnstatedFinding: "ALK"}
 }
 
 // drawMinorRowNetwork gives inputs two tied leaders, a poor therapy, and a row of 6 courses that a leading set may leave out.
@@ -120,8 +134,13 @@ func drawDimensions(random *rand.Rand, inputs *answer.Inputs) {
 			inputs.Therapies[index] = eligibility.NewRegimen(therapy.Name, slots[:index%3], make([][]string, len(slots)))
 		}
 	}
+	isMostlyUnrecorded := inputs.MethodVersion >= answer.MethodVersion5 && random.IntN(8) == 0
 	for index := range inputs.Sites {
-		if site := &inputs.Sites[index]; site.Reason == evidence.ReasonEndpointNotRecorded && (inputs.MethodVersion < answer.MethodVersion5 || index%5 != 0) {
+		site := &inputs.Sites[index]
+		if isMostlyUnrecorded {
+			site.Reply = evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonEndpointNotRecorded}
+		}
+		if site.Reason == evidence.ReasonEndpointNotRecorded && (!isMostlyUnrecorded || index%5 != 0) {
 			site.Reason = evidence.ReasonDimensionNotRecorded
 		}
 	}
