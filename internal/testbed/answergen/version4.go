@@ -23,7 +23,10 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		inputs.Therapies, inputs.Sites = sparse.Therapies, sparse.Sites
 	}
 	objectedTherapy := -1
+	hasRival := inputs.MethodVersion >= answer.MethodVersion5 && inputs.CreatedAt.Unix()%20 == 2
 	switch isOfRegimens := random.IntN(5) < 2; {
+	case hasRival:
+		drawRivalNetwork(random, inputs)
 	case inputs.MethodVersion >= answer.MethodVersion5 && inputs.CreatedAt.Unix()%5 == 1:
 		objectedTherapy = drawUnevenNetwork(random, inputs)
 	case inputs.CreatedAt.Unix()%20 == 0:
@@ -76,8 +79,8 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		}
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
-	if inputs.MethodVersion >= answer.MethodVersion5 && inputs.CreatedAt.Unix()%5 == 2 {
-		markBestTherapyOffTarget(guidance.Assessments, inputs.Sites)
+	if hasRival {
+		guidance.Assessments[rivalTherapy] = suggestion.Assessment{Standing: "off_target", UnstatedFinding: "ALK"}
 	}
 	decision := answer.NewDecision(new(suggestion.FitCache).Decide(&suggestion.Inputs{
 		MethodVersion: inputs.MethodVersion,
@@ -94,15 +97,18 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	return decision
 }
 
-// markBestTherapyOffTarget gives the therapy with the most responders a target that the profile does not state.
-func markBestTherapyOffTarget(assessments []suggestion.Assessment, sites []evidence.SiteResult) {
-	responderCounts := make([]int32, len(assessments))
-	for _, packet := range evidence.ListPackets(sites) {
-		for therapy, count := range packet.Responders {
-			responderCounts[therapy] += count
-		}
+const rivalTherapy = 2
+
+// drawRivalNetwork gives inputs a leader, a poor therapy, and rivalTherapy, whose share and lead are near the limits of its veto.
+func drawRivalNetwork(random *rand.Rand, inputs *answer.Inputs) {
+	network := DrawInputs(random, Shape{SiteCount: 20, TherapyCount: 4, MaxPatientCount: 30, FilterFactor: 1})
+	inputs.Therapies, inputs.Sites = network.Therapies, network.Sites
+	responderCount, nonResponderCount := 5+random.Int32N(6), 1+random.Int32N(4)
+	for index, stratum := range NewStrata(len(inputs.Sites), len(inputs.Therapies)) {
+		copy(stratum.Responders, []int32{8, 1, responderCount})
+		copy(stratum.NonResponders, []int32{6 + random.Int32N(3), 5 + int32(index), nonResponderCount})
+		inputs.Sites[index].Reply = evidence.Reply{State: evidence.Included, Packet: NewPacket(stratum)}
 	}
-	assessments[slices.Index(responderCounts, slices.Max(responderCounts))] = suggestion.Assessment{Standing: "off_target", UnstatedFinding: "ALK"}
 }
 
 // drawMinorRowNetwork gives inputs two tied leaders, a poor therapy, and a row of 6 courses that a leading set may leave out.
