@@ -1,4 +1,4 @@
--- Prints a case file from an OMOP CDM 5.4 database in PostgreSQL. docs/omop.md describes its rules and limits.
+-- Prints a case file from an OMOP CDM 5.4 database in PostgreSQL 12 or later. docs/omop.md describes its rules and limits.
 -- Run it with psql, with the CDM and vocabulary schemas in search_path. It writes nothing to the database.
 
 -- Without this, psql exits with 0 after an error.
@@ -8,25 +8,72 @@
 COPY (
 WITH anticancer_ingredient AS (
   -- Antineoplastic agents, endocrine therapy, thalidomide, lenalidomide and pomalidomide.
-  SELECT DISTINCT ingredient.concept_id, ingredient.concept_name
+  -- Ethinyl estradiol is mostly a contraceptive, and trifluridine treats a cancer only together with tipiracil.
+  SELECT ingredient.concept_id, ingredient.concept_name
   FROM concept atc
   JOIN concept_ancestor ON ancestor_concept_id = atc.concept_id
   JOIN concept ingredient ON ingredient.concept_id = descendant_concept_id AND ingredient.concept_class_id = 'Ingredient'
   WHERE atc.vocabulary_id = 'ATC' AND atc.concept_code IN ('L01', 'L02', 'L04AX02', 'L04AX04', 'L04AX06')
+    AND lower(ingredient.concept_name) NOT IN ('ethinyl estradiol', 'trifluridine')
+  UNION
+  SELECT concept_id, concept_name FROM concept WHERE concept_class_id = 'Ingredient' AND lower(concept_name) = 'tipiracil'
 ),
-dose AS (
-  SELECT person_id, ingredient.concept_name AS drug, drug_exposure_start_date AS start_date,
-    max(greatest(drug_exposure_start_date, drug_exposure_end_date)) AS end_date
+-- RxNorm has conjugates and liposomal or protein-bound forms as precise ingredients of the plain drug, as it has salts.
+precise_ingredient AS (
+  SELECT precise.concept_id, precise.concept_name, ingredient.concept_id AS ingredient_id
+  FROM anticancer_ingredient ingredient
+  JOIN concept_relationship ON concept_id_2 = ingredient.concept_id AND relationship_id = 'Form of' AND concept_relationship.invalid_reason IS NULL
+  JOIN concept precise ON precise.concept_id = concept_id_1 AND precise.concept_class_id = 'Precise Ingredient'
+),
+precise_product AS (
+  SELECT descendant_concept_id AS product_id, ingredient_id, min(precise.concept_name) AS concept_name
+  FROM precise_ingredient precise
+  JOIN concept_relationship ON concept_id_2 = precise.concept_id AND relationship_id = 'Has precise ing' AND concept_relationship.invalid_reason IS NULL
+  JOIN concept component ON component.concept_id = concept_id_1 AND component.concept_class_id = 'Clinical Drug Comp'
+  JOIN concept_ancestor ON ancestor_concept_id = component.concept_id
+  GROUP BY 1, 2
+),
+local_route AS (
+  SELECT '\m(topical|cutaneous|ophthalmic|intravitreal|intraocular|intravesical|pyelocal[iy]ceal)' AS pattern
+),
+local_product AS (
+  SELECT concept_id_1 AS product_id
+  FROM concept dose_form
+  JOIN local_route ON dose_form.concept_name ~* pattern
+  JOIN concept_relationship ON concept_id_2 = dose_form.concept_id AND relationship_id = 'RxNorm has dose form' AND concept_relationship.invalid_reason IS NULL
+  WHERE dose_form.concept_class_id = 'Dose Form'
+),
+exposure AS (
+  SELECT person_id, drug_exposure_start_date AS start_date, nullif(days_supply, 0) AS supply_day_count,
+    CASE WHEN lower(ingredient.concept_name) = 'tipiracil' THEN 'trifluridine-tipiracil'
+      ELSE coalesce(precise_product.concept_name, precise_source.concept_name, ingredient.concept_name) END AS drug,
+    -- The end is a required column, so an ETL stores a far date for an open one.
+    CASE WHEN drug_exposure_end_date <= current_date + 366 THEN drug_exposure_end_date END AS stated_end_date,
+    coalesce(record_type.concept_name ~* 'self.?report|survey', false) AS is_reported,
+    coalesce(record_type.concept_name ~* 'prescri|dispens|order|pharmacy|medication list', false) AS is_supply
   FROM drug_exposure
   JOIN concept_ancestor ON descendant_concept_id = drug_concept_id
   JOIN anticancer_ingredient ingredient ON ingredient.concept_id = ancestor_concept_id
-  LEFT JOIN concept route ON route.concept_id = route_concept_id
-  WHERE coalesce(route.concept_name, '') !~* '^(topical|cutaneous|ophthalmic|intravitreal|intraocular|intravesical)'
+  JOIN concept product ON product.concept_id = drug_concept_id
+  LEFT JOIN precise_product ON product_id = drug_concept_id AND precise_product.ingredient_id = ingredient.concept_id
+  LEFT JOIN precise_ingredient precise_source ON precise_source.concept_id = drug_source_concept_id AND precise_source.ingredient_id = ingredient.concept_id
+  LEFT JOIN concept route ON route.concept_id = nullif(route_concept_id, 0)
+  LEFT JOIN concept record_type ON record_type.concept_id = drug_type_concept_id
+  CROSS JOIN local_route
+  WHERE concat_ws(' ', coalesce(route.concept_name, route_source_value), product.concept_name) !~* pattern
+    AND NOT EXISTS (SELECT FROM local_product WHERE local_product.product_id = drug_concept_id)
+),
+-- A supply bridges the time until its refill. It does not show that the patient took the last fill, which lasts 90 days unless stated.
+dose AS (
+  SELECT person_id, drug, start_date, bool_and(is_reported) AS is_reported,
+    max(greatest(start_date, stated_end_date, start_date + least(supply_day_count, 366) - 1)) AS supply_end_date,
+    max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date
+  FROM exposure
   GROUP BY 1, 2, 3
 ),
 -- A drug's doses form one period until a gap of over 90 days. The importer joins the periods into regimens and lines.
 dose_with_gap AS (
-  SELECT *, start_date - max(end_date) OVER (
+  SELECT *, start_date - max(supply_end_date) OVER (
     PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS gap_day_count
   FROM dose
 ),
@@ -35,13 +82,15 @@ numbered_dose AS (
   FROM dose_with_gap
 ),
 drug_period AS (
-  SELECT person_id, drug, min(start_date) AS start_date, max(end_date) AS end_date
+  SELECT person_id, drug, min(start_date) AS start_date, max(end_date) AS end_date,
+    coalesce(min(start_date) FILTER (WHERE NOT is_reported) > min(start_date) + 28, true) AS is_given_elsewhere
   FROM numbered_dose
   GROUP BY person_id, drug, period_number
 ),
 -- A code of the vocabulary ICDO3 has the form 8140/3-C34.1.
 coded_condition AS (
-  SELECT person_id, condition_start_date, concept_code AS code, vocabulary_id = 'ICDO3' AS has_morphology,
+  SELECT person_id, CASE WHEN condition_start_date > '1970-01-01' THEN condition_start_date END AS condition_start_date,
+    concept_code AS code, vocabulary_id = 'ICDO3' AS has_morphology,
     substring(concept_code FROM '[CD]\d[\dAB]') AS category
   FROM condition_occurrence
   CROSS JOIN LATERAL (VALUES (condition_concept_id), (condition_source_concept_id)) AS coding (concept_id)
@@ -69,33 +118,70 @@ diagnosis AS (
   FROM primary_condition
   GROUP BY person_id
 ),
-stage_four AS (
-  SELECT person_id, min(measurement_date) AS first_date
-  FROM measurement
-  JOIN concept ON concept_id = measurement_concept_id
-  WHERE vocabulary_id = 'Cancer Modifier' AND concept_code ~* '(^|AJCC/UICC-|FIGO-)Stage-4[A-C]?\d?$'
+-- An ETL stores a code in the table of its standard concept's domain, which for a metastasis is mostly Measurement.
+fact AS NOT MATERIALIZED (
+  SELECT stored.*, coalesce(result.concept_name, nullif(trim(source_value), ''), number::text) AS result_name
+  FROM (
+    SELECT person_id, measurement_concept_id, measurement_source_concept_id, measurement_date, value_as_concept_id, value_source_value, value_as_number FROM measurement
+    UNION ALL
+    SELECT person_id, observation_concept_id, observation_source_concept_id, observation_date, value_as_concept_id, NULL, value_as_number FROM observation
+    UNION ALL
+    SELECT person_id, condition_concept_id, condition_source_concept_id, condition_start_date, NULL, NULL, NULL FROM condition_occurrence
+  ) AS stored (person_id, standard_id, source_id, fact_date, value_id, source_value, number)
+  LEFT JOIN concept result ON result.concept_id = nullif(value_id, 0)
+),
+negative_result AS (
+  SELECT '^(negative|absent|not detected|none detected|undetected|not present|no|none|false|wild.?type|0(\.0*)?)$' AS pattern
+),
+spread_concept AS (
+  SELECT concept_id, concept_code ~* '(^|AJCC/UICC-|FIGO-)Stage-4[A-C]?\d?$' AS is_stage
+  FROM concept
+  WHERE vocabulary_id IN ('ICD10', 'ICD10CM', 'ICD10GM') AND concept_code ~ '^C7[89]'
+    OR vocabulary_id = 'Cancer Modifier' AND (concept_code ~* '(^|AJCC/UICC-|FIGO-)(Stage-4[A-C]?\d?|M1[a-d]?\d?)$'
+      OR concept_class_id = 'Metastasis' AND concept_name !~* '\m(no|without|regional)\M' AND (concept_name !~* 'lymph node' OR concept_name ~* 'distant'))
+),
+-- A C77 code, for the lymph nodes, can map to a metastasis too.
+spread AS (
+  SELECT person_id, min(fact_date) AS first_date, min(fact_date) FILTER (WHERE is_stage) AS stage_four_date
+  FROM fact
+  CROSS JOIN LATERAL (VALUES (standard_id), (source_id)) AS coding (concept_id)
+  JOIN spread_concept USING (concept_id)
+  LEFT JOIN concept source ON source.concept_id = source_id
+  CROSS JOIN negative_result
+  WHERE fact_date > '1970-01-01' AND coalesce(result_name, '') !~* pattern AND coalesce(result_name, '') !~* '^(unknown|indeterminate|equivocal|suspected)'
+    AND coalesce(source.concept_code, '') !~ '^C77'
   GROUP BY person_id
 ),
-metastasis AS (
-  SELECT person_id, min(condition_start_date) AS first_date
-  FROM coded_condition
-  WHERE code ~ '^C7[89]'
-  GROUP BY person_id
+-- The concept names the finding, so it needs no value.
+variant AS (
+  SELECT DISTINCT person_id, fact_date, concept_name, concept_class_id, split_part(concept_name, ' ', 1) AS gene,
+    CASE WHEN result_name !~* '^(positive|present|detected|yes|true)$' THEN result_name END AS unclear_result
+  FROM fact
+  JOIN concept ON concept_id = standard_id AND vocabulary_id = 'OMOP Genomic'
+  CROSS JOIN negative_result
+  WHERE coalesce(result_name, '') !~* pattern
 ),
--- A protein substitution is written as BRAF:V600E. Any other concept keeps its name, for [findings] in the mapping file.
+counted_variant AS (
+  SELECT *, count(*) OVER (PARTITION BY person_id, fact_date, gene, concept_class_id) AS class_count,
+    count(*) FILTER (WHERE concept_class_id ~ 'Protein Variant$') OVER (PARTITION BY person_id, fact_date, gene) AS protein_count
+  FROM variant
+),
+-- A protein substitution is written as BRAF:V600E. Any other concept keeps its name and an unclear result, for [findings] in the mapping file.
+-- One variant can have a concept for each of the DNA, the RNA and the protein.
 finding AS (
-  SELECT person_id, min(measurement_date) AS first_date, regexp_replace(variant.concept_name,
-    '^(\S+) protein: Substitution in position (\d+) of (\w+) replaced by (\w+)( measurement)?$', '\1:\3\2\4') AS name
-  FROM measurement
-  JOIN concept variant ON variant.concept_id = measurement_concept_id AND variant.vocabulary_id = 'OMOP Genomic'
-  JOIN concept result ON result.concept_id = value_as_concept_id AND result.concept_name IN ('Positive', 'Present', 'Detected')
-  GROUP BY person_id, variant.concept_name
+  SELECT person_id, min(fact_date) AS first_date, coalesce(concept_name || ' with the result ' || translate(unclear_result, ';', ' '),
+    regexp_replace(concept_name, '^(\S+) protein: Substitution in position (\d+) of (\w+) replaced by (\w+)( measurement)?$', '\1:\3\2\4')) AS name
+  FROM counted_variant
+  WHERE concept_class_id !~ '[DR]NA Variant$' OR class_count > protein_count
+  GROUP BY person_id, name
 ),
+-- Drugs that start within 28 days are one regimen, and share the setting of its start.
 course AS (
-  SELECT drug_period.*, string_agg(finding.name, ';' ORDER BY finding.name) AS biomarkers
+  SELECT drug_period.*, string_agg(finding.name, ';' ORDER BY finding.name) AS biomarkers,
+    min(start_date) OVER (PARTITION BY drug_period.person_id ORDER BY start_date RANGE interval '28 days' PRECEDING) AS regimen_start_date
   FROM drug_period
   LEFT JOIN finding ON finding.person_id = drug_period.person_id AND finding.first_date <= start_date
-  GROUP BY drug_period.person_id, drug, start_date, end_date
+  GROUP BY drug_period.person_id, drug, start_date, end_date, is_given_elsewhere
 ),
 -- The end of an observation period or of a prescription does not show that the patient was alive.
 last_contact AS (
@@ -109,13 +195,14 @@ first_death AS (
 )
 SELECT person_id AS patient_id,
   diagnosis.code AS cancer_type,
-  CASE WHEN stage_four.first_date <= start_date + 30 THEN 'IV' END AS stage,
+  CASE WHEN stage_four_date <= regimen_start_date + 30 THEN 'IV' END AS stage,
   biomarkers,
   drug AS regimen,
   -- The CDM records no intent. A treatment without a sign of advanced disease may be adjuvant, so it must not count.
   -- A drug that starts before the diagnosis may treat another disease, as methotrexate does in arthritis.
-  CASE WHEN least(CASE WHEN has_no_metastatic_stage THEN diagnosis.first_date END, stage_four.first_date, metastasis.first_date) <= start_date + 30
+  CASE WHEN least(CASE WHEN has_no_metastatic_stage THEN diagnosis.first_date END, spread.first_date) <= regimen_start_date + 30
     THEN 'advanced' ELSE 'adjuvant' END AS setting,
+  CASE WHEN is_given_elsewhere THEN 'yes' END AS given_elsewhere,
   to_char(start_date, 'YYYY-MM-DD') AS start_date,
   to_char(greatest(start_date, least(end_date, death_date, contact_date)), 'YYYY-MM-DD') AS end_date,
   to_char(death_date, 'YYYY-MM-DD') AS death_date,
@@ -123,8 +210,7 @@ SELECT person_id AS patient_id,
 FROM course
 JOIN diagnosis USING (person_id)
 JOIN last_contact USING (person_id)
-LEFT JOIN stage_four USING (person_id)
-LEFT JOIN metastasis USING (person_id)
+LEFT JOIN spread USING (person_id)
 LEFT JOIN first_death USING (person_id)
 WHERE course.start_date <= current_date
 ORDER BY person_id, course.start_date, drug

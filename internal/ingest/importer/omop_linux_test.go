@@ -1,15 +1,19 @@
 package importer
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/internal/testbed/require"
 )
+
+const omopQueryPath = "../../../deploy/omop/cases.sql"
 
 // startPostgreSQL starts a server that listens only on a socket in its own directory. The result returns a psql command for it.
 func startPostgreSQL(t *testing.T) func(arguments ...string) *exec.Cmd {
@@ -57,25 +61,49 @@ func runProgram(t *testing.T, command *exec.Cmd) string {
 }
 
 func TestOMOPQueryYieldsACaseFile(t *testing.T) {
-	const queryPath = "../../../deploy/omop/cases.sql"
 	newClient := startPostgreSQL(t)
-	require.ErrorContains(t, newClient("-f", queryPath).Run(), "exit status 3") // The tables are missing.
+	require.ErrorContains(t, newClient("-f", omopQueryPath).Run(), "exit status 3") // The tables are missing.
 	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql"))
-	text := runProgram(t, newClient("-f", queryPath))
-	require.Equal(t, text, `patient_id,cancer_type,stage,biomarkers,regimen,setting,start_date,end_date,death_date,last_contact_date
-1,8140/3-C34.1,IV,KRAS:G12C,carboplatin,advanced,2020-02-01,2020-05-16,2021-03-01,2021-03-01
-1,8140/3-C34.1,IV,KRAS:G12C,pemetrexed,advanced,2020-02-01,2020-05-16,2021-03-01,2021-03-01
-1,8140/3-C34.1,IV,BRAF:V600E;KRAS:G12C,docetaxel,advanced,2020-10-01,2020-10-01,2021-03-01,2021-03-01
-2,C61,,,docetaxel,adjuvant,2019-02-01,2019-05-01,,2023-01-01
-2,C61,,PGR (progesterone receptor) gene variant measurement,docetaxel,advanced,2021-01-15,2021-04-01,,2023-01-01
-3,,,,carboplatin,advanced,2020-02-01,2020-02-01,,2023-01-01
-4,9680/3-C77.9,,,docetaxel,adjuvant,2015-01-01,2015-02-01,,2023-01-01
-4,9680/3-C77.9,,,carboplatin,advanced,2020-02-01,2020-02-01,,2023-01-01
-7,,,,carboplatin,advanced,2020-02-01,2020-02-01,,2023-01-01
+	text := runProgram(t, newClient("-f", omopQueryPath))
+	require.Equal(t, text, `patient_id,cancer_type,stage,biomarkers,regimen,setting,given_elsewhere,start_date,end_date,death_date,last_contact_date
+1,8140/3-C34.1,IV,KRAS:G12C,carboplatin,advanced,,2020-02-01,2020-05-16,2021-03-01,2021-03-01
+1,8140/3-C34.1,IV,KRAS:G12C,pemetrexed,advanced,,2020-02-01,2020-05-16,2021-03-01,2021-03-01
+1,8140/3-C34.1,IV,BRAF:V600E;KRAS:G12C,docetaxel,advanced,,2020-10-01,2020-10-01,2021-03-01,2021-03-01
+2,C61,,,docetaxel,adjuvant,,2019-02-01,2019-05-01,,2023-01-01
+2,C61,,PGR (progesterone receptor) gene variant measurement,docetaxel,advanced,,2021-01-15,2021-04-01,,2023-01-01
+3,,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
+4,9680/3-C77.9,,,docetaxel,adjuvant,,2015-01-01,2015-02-01,,2023-01-01
+4,9680/3-C77.9,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
+7,,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
 `)
 	result, err := readFiles(t, map[string]string{"cases.csv": text}, "cases.csv", "")
 	requireRegimens(t, result, err, "LUAD IV/1 carboplatin+pemetrexed ?SS [KRAS:G12C]", "LUAD IV/2 docetaxel ?FF [BRAF:V600E KRAS:G12C]",
 		"PROSTATE /1 docetaxel ?SS []", "DLBCLNOS /1 carboplatin ?SS []")
 	require.NoError(t, result.CheckImportable())
 	require.Equal(t, len(result.ReviewEntries), 2) // C61 and the result of PGR
+}
+
+func TestOMOPQueryFollowsTheVocabularies(t *testing.T) {
+	newClient := startPostgreSQL(t)
+	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-f", "testdata/omop_conventions.sql"))
+	text := runProgram(t, newClient("-f", omopQueryPath))
+	_, rows, _ := strings.Cut(strings.NewReplacer(",8140/3-C34.1,", " ", ",,2023-01-01", "").Replace(text), "\n")
+	require.Equal(t, rows, `1 ,,carboplatin,advanced,,2020-02-01,2020-02-01
+2 ,,carboplatin,advanced,,2020-02-01,2020-02-01
+3 ,,carboplatin,advanced,,2020-02-01,2020-02-01
+4 ,,carboplatin,adjuvant,,2020-02-01,2020-02-01
+5 ,,carboplatin,adjuvant,,2020-02-01,2020-02-01
+5 ,,pemetrexed,adjuvant,,2020-02-22,2020-02-22
+6 ,,fam-trastuzumab deruxtecan-nxki,advanced,,2020-02-01,2020-02-01
+7 ,,fam-trastuzumab deruxtecan-nxki,advanced,,2020-02-01,2020-02-01
+8 ,,trastuzumab,advanced,,2020-02-01,2020-02-01
+9 ,,carboplatin,advanced,,2020-02-01,2020-02-01
+10 ,,carboplatin,advanced,yes,2020-02-01,2020-02-01
+11 ,,erlotinib,advanced,,2020-02-01,2020-02-01
+12 ,,erlotinib,advanced,,2020-02-01,2020-05-10
+13 ,,trifluridine-tipiracil,advanced,,2020-02-01,2020-02-01
+14 ,BRAF protein: Substitution in position 600 of V replaced by E measurement with the result Indeterminate;KRAS:G12C,carboplatin,advanced,,2020-02-01,2020-02-01
+`)
+	result := require.Value(readFiles(t, map[string]string{"cases.csv": text}, "cases.csv", ""))
+	require.Equal(t, fmt.Sprint(result.Courses[len(result.Courses)-1].Biomarkers, len(result.ReviewEntries)), "[KRAS:G12C] 1")
 }

@@ -1,9 +1,14 @@
 -- The columns of OMOP CDM 5.4 that deploy/omop/cases.sql reads, with invented concept ids and patients.
 CREATE TABLE concept (concept_id integer, concept_name varchar(255), vocabulary_id varchar(20), concept_class_id varchar(20), concept_code varchar(50));
 CREATE TABLE concept_ancestor (ancestor_concept_id integer, descendant_concept_id integer);
+CREATE TABLE concept_relationship (concept_id_1 integer, concept_id_2 integer, relationship_id varchar(20), invalid_reason varchar(1));
 CREATE TABLE condition_occurrence (person_id integer, condition_concept_id integer, condition_source_concept_id integer, condition_start_date date);
-CREATE TABLE drug_exposure (person_id integer, drug_concept_id integer, drug_exposure_start_date date, drug_exposure_end_date date, route_concept_id integer);
-CREATE TABLE measurement (person_id integer, measurement_concept_id integer, value_as_concept_id integer, measurement_date date);
+CREATE TABLE drug_exposure (person_id integer, drug_concept_id integer, drug_exposure_start_date date, drug_exposure_end_date date, route_concept_id integer,
+  drug_type_concept_id integer, days_supply integer, drug_source_concept_id integer, route_source_value varchar(50));
+CREATE TABLE measurement (person_id integer, measurement_concept_id integer, value_as_concept_id integer, measurement_date date,
+  measurement_source_concept_id integer, value_source_value varchar(50), value_as_number numeric);
+CREATE TABLE observation (person_id integer, observation_concept_id integer, value_as_concept_id integer, observation_date date,
+  observation_source_concept_id integer, value_as_number numeric);
 CREATE TABLE visit_occurrence (person_id integer, visit_start_date date);
 CREATE TABLE death (person_id integer, death_date date);
 
