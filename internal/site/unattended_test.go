@@ -79,7 +79,7 @@ func TestUnattendedRefreshesPublishOnlyCompleteExports(t *testing.T) {
 
 	writeFile := func(name, content string) string {
 		path := filepath.Join(directory, name)
-		require.NoError(t, errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour))))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		return path
 	}
 	// Each of these prepares a source, and returns its settings.
@@ -101,7 +101,7 @@ func TestUnattendedRefreshesPublishOnlyCompleteExports(t *testing.T) {
 	var backupPaths []string
 	checkRefresh := func(source string, expectedResult control.RefreshResult, expectedError string, expectedPatientCount int32) {
 		t.Helper()
-		settingsPath := writeFile(config.RefreshFileName, "version = 1\nbackup_dir = 'backups'\nkept_backup_count = 3\n"+source)
+		settingsPath := writeFile(config.RefreshFileName, "version = 1\nbackup_dir = 'backups'\nkept_backup_count = 3\nsettle_time = '1ms'\n"+source)
 		report, err := unattended.RefreshSite(t.Context(), n.cfg, settingsPath, testDefinition(), versions.ImportOptions{})
 		if expectedError == "" {
 			require.NoError(t, err)

@@ -91,6 +91,9 @@ func (s *sandbox) prepareVolume(pod *corev1.PodSpec, volumeName string) string {
 	case volume.ConfigMap != nil:
 		name = volume.ConfigMap.Name
 		for fileName, content := range findObject[*corev1.ConfigMap](s.t, name).Data {
+			if fileName == "refresh.toml" {
+				content += "settle_time = '1s'\n"
+			}
 			s.writeFile(name, fileName, content)
 		}
 	default:

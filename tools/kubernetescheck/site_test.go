@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -69,7 +68,7 @@ func TestSiteRunsFromTheImageAndManifests(t *testing.T) {
 	s, runOperatorCommand := newSandbox(t, binary), startNetwork(t, binary)
 	pod, maintenance := &findObject[*appsv1.StatefulSet](t, "oncopool-site").Spec.Template.Spec, &findObject[*corev1.Pod](t, "oncopool-maintenance").Spec
 
-	// Only the admin address and the interval differ from the manifests.
+	// Only the admin address, the interval and the sandbox's settle_time differ from the manifests.
 	site, adminAddress, script := findContainer(pod, "site"), findFreeAddress(t), &findContainer(pod, "enrol").Command[2]
 	*script = strings.Replace(*script, fmt.Sprint("0.0.0.0:", site.Ports[0].ContainerPort), adminAddress, 1)
 	findContainer(pod, "refresh").Env[0].Value = "1"
@@ -98,7 +97,6 @@ func TestSiteRunsFromTheImageAndManifests(t *testing.T) {
 		cases += fmt.Sprintf("p%d,LUAD,IV,1,platinum,%s,\n", index, []string{"PR", "PD"}[index%2])
 	}
 	s.writeFile("oncopool-exports", "cases.csv", cases)
-	requireNoError(t, os.Chtimes(s.directory+"/oncopool-exports/cases.csv", time.Time{}, time.Now().Add(-time.Hour)))
 	s.writeFile("oncopool-enrolment", "token", runOperatorCommand("network add-site st-mary --dir authority --region north"))
 	stopPod := startPod()
 	waitForOutput("status", "succeeded")

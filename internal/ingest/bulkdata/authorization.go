@@ -63,9 +63,10 @@ func (c *client) renewToken(ctx context.Context) error {
 	if c.token.Valid() {
 		return nil
 	}
+	now := time.Now() // Keycloak limits an assertion without iat to one minute.
 	assertion := jwt.NewWithClaims(jwt.GetSigningMethod(c.key.Algorithm), jwt.MapClaims{
 		"iss": c.server.ClientID, "sub": c.server.ClientID, "aud": c.server.TokenURL,
-		"exp": time.Now().Add(assertionLifetime).Unix(), "jti": rand.Text(),
+		"iat": now.Unix(), "exp": now.Add(assertionLifetime).Unix(), "jti": rand.Text(),
 	})
 	assertion.Header["kid"] = c.key.KeyID
 	signed, err := assertion.SignedString(c.key.Key)
@@ -79,5 +80,6 @@ func (c *client) renewToken(ctx context.Context) error {
 		},
 	}
 	c.token, err = grant.Token(context.WithValue(ctx, oauth2.HTTPClient, c.httpClient))
+	c.hasSignedIn = c.hasSignedIn || err == nil
 	return err
 }

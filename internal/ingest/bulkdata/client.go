@@ -1,6 +1,7 @@
 package bulkdata
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,13 +22,15 @@ import (
 )
 
 const (
-	maxFailureCount  = 6 // per request
+	maxFailureCount  = 6 // consecutive, per request
 	maxRedirectCount = 10
 	// Without a Retry-After header, the delay doubles from initialBackoff to maxBackoff.
 	initialBackoff = time.Second
 	maxBackoff     = time.Minute
 	minRetryDelay  = 100 * time.Millisecond
 	headerTimeout  = 5 * time.Minute
+	// bodyIdleTimeout limits the time between two parts of a response body.
+	bodyIdleTimeout = 2 * time.Minute
 	// maxJSONSize limits a page of the manifest and an OperationOutcome, in bytes.
 	maxJSONSize = 64 << 20
 )
@@ -39,7 +42,10 @@ type client struct {
 	server     *config.BulkDataServer
 	key        *jose.JSONWebKey
 	httpClient *http.Client
+	transport  *idleTimeoutTransport
 	token      *oauth2.Token
+	// hasSignedIn is set once the server has accepted the credentials, so that a later refusal of them can be transient.
+	hasSignedIn bool
 	// startTimer is time.After, except in tests.
 	startTimer func(time.Duration) <-chan time.Time
 }
@@ -64,7 +70,8 @@ func newClient(server *config.BulkDataServer) (*client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.ResponseHeaderTimeout = &tls.Config{RootCAs: roots}, headerTimeout
-	return &client{server: server, key: key, httpClient: &http.Client{Transport: transport, CheckRedirect: checkRedirect}, startTimer: time.After}, nil
+	limited := &idleTimeoutTransport{transport, bodyIdleTimeout}
+	return &client{server: server, key: key, transport: limited, httpClient: &http.Client{Transport: limited, CheckRedirect: checkRedirect}, startTimer: time.After}, nil
 }
 
 func checkRedirect(next *http.Request, previous []*http.Request) error {
@@ -79,25 +86,28 @@ func checkRedirect(next *http.Request, previous []*http.Request) error {
 	return nil
 }
 
-// request is a GET request that is repeated until readResponse has accepted a response with expectedStatus.
+// request is an HTTP request that is repeated until readResponse has accepted a response with expectedStatus.
 type request struct {
 	url            *url.URL
 	header         http.Header
 	needsToken     bool
 	expectedStatus int
 	readResponse   func(*http.Response) error
+	// body makes it a POST request. Otherwise it is a GET request.
+	body []byte
 }
 
 // statusError is a response with another status than the expected one.
 type statusError struct {
-	statusCode         int
-	retryAfter, detail string
+	statusCode int
+	header     http.Header
+	detail     string
 }
 
 func (e *statusError) Error() string { return fmt.Sprintf("HTTP status %d%s", e.statusCode, e.detail) }
 
 func newStatusError(response *http.Response) *statusError {
-	failure := &statusError{statusCode: response.StatusCode, retryAfter: response.Header.Get("Retry-After")}
+	failure := &statusError{statusCode: response.StatusCode, header: response.Header}
 	var outcome struct {
 		Issue []struct{ Code, Diagnostics string }
 	}
@@ -118,14 +128,18 @@ func (c *client) sendRequest(ctx context.Context, target request) error {
 		}
 		delay, isPending := backoff, false
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
-			delay = parseRetryAfter(failure.retryAfter, backoff)
+			delay = parseRetryAfter(failure.header, backoff)
 			isPending = failure.statusCode == http.StatusAccepted || failure.statusCode == http.StatusTooManyRequests
+			if failure.statusCode == http.StatusAccepted {
+				failureCount = 0
+			}
 		}
 		if !isPending {
 			failureCount++
-			if failureCount == maxFailureCount || !isTransient(err) {
+			if failureCount == maxFailureCount || !c.isTransient(err) {
 				return err
 			}
+			c.httpClient.CloseIdleConnections() // An HTTP/2 connection stays in the pool after its peer has stopped.
 		}
 		select {
 		case <-c.startTimer(delay):
@@ -140,6 +154,9 @@ func (c *client) sendAttempt(ctx context.Context, target request) error {
 		return errInsecureURL
 	}
 	httpRequest := (&http.Request{Method: http.MethodGet, URL: target.url, Header: target.header.Clone()}).WithContext(ctx)
+	if target.body != nil {
+		httpRequest.Method, httpRequest.Body, httpRequest.ContentLength = http.MethodPost, io.NopCloser(bytes.NewReader(target.body)), int64(len(target.body))
+	}
 	response, err := c.sendHTTPRequest(httpRequest, target.needsToken)
 	if err != nil {
 		return err
@@ -169,25 +186,26 @@ func (c *client) sendHTTPRequest(httpRequest *http.Request, needsToken bool) (*h
 	return response, err
 }
 
-func isTransient(err error) bool {
+func (c *client) isTransient(err error) bool {
 	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
-		return failure.statusCode >= http.StatusInternalServerError || failure.statusCode == http.StatusUnauthorized
+		return failure.statusCode >= http.StatusInternalServerError || failure.statusCode == http.StatusUnauthorized || failure.statusCode == http.StatusRequestTimeout
 	}
 	if failure, isTokenError := errors.AsType[*oauth2.RetrieveError](err); isTokenError {
 		statusCode := failure.Response.StatusCode
-		return statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests
+		return c.hasSignedIn || statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests || statusCode == http.StatusRequestTimeout
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return !isUntrusted && !errors.Is(err, errInsecureURL) && !errors.Is(err, errTooLarge)
 }
 
-// parseRetryAfter reads a number of seconds or an HTTP date.
-func parseRetryAfter(header string, defaultDelay time.Duration) time.Duration {
-	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+// parseRetryAfter reads a number of seconds, or an HTTP date by the server's own clock.
+func parseRetryAfter(header http.Header, defaultDelay time.Duration) time.Duration {
+	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
 		return max(time.Duration(seconds)*time.Second, minRetryDelay)
 	}
-	if date, err := http.ParseTime(header); err == nil && time.Until(date) > 0 {
-		return max(time.Until(date), minRetryDelay)
+	retryAt, retryErr := http.ParseTime(header.Get("Retry-After"))
+	if sentAt, err := http.ParseTime(header.Get("Date")); err == nil && retryErr == nil && retryAt.After(sentAt) {
+		return retryAt.Sub(sentAt)
 	}
 	return defaultDelay
 }

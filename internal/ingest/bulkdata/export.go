@@ -2,72 +2,73 @@
 package bulkdata
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
 )
 
-const (
-	maxPageCount  = 100_000
-	deleteTimeout = 10 * time.Second
-)
-
-var errTooLarge = errors.New("the export exceeds the size limit")
-
-// manifest is one page of the response to a completed export.
-type manifest struct {
-	TransactionTime, Request string
-	RequiresAccessToken      bool
-	Output, Error, Deleted   []manifestFile
-	Link                     []struct{ Relation, URL string }
-}
-
-type manifestFile struct {
-	Type  string `json:"type"`
-	URL   string `json:"url"`
-	Count *int   `json:"count,omitempty"`
-}
-
-// download is the state of one export.
-type download struct {
-	*client
-	outputDirectory string
-	remainingSize   int64
-	// files lists the downloaded files by their local names.
-	files        []manifestFile
-	isDownloaded map[string]bool // by URL
-}
+const deleteTimeout = 10 * time.Second
 
 // Download runs an export, and writes up to maxSize bytes of its output and error files to outputDirectory.
 // It adds a manifest of these files, by which the importer decides whether the export is complete.
-func Download(ctx context.Context, server *config.BulkDataServer, outputDirectory string, maxSize int64) error {
+// The file at statePath names the export while it exists at the server, so that the next call deletes that of a killed process.
+func Download(ctx context.Context, server *config.BulkDataServer, outputDirectory, statePath string, maxSize int64) error {
+	if err := mcode.CheckExportRequest(server.ExportURL); err != nil {
+		return err
+	}
 	c, err := newClient(server)
 	if err != nil {
 		return err
 	}
-	return c.downloadExport(ctx, outputDirectory, maxSize)
+	return c.downloadExport(ctx, outputDirectory, statePath, maxSize)
 }
 
-func (c *client) downloadExport(ctx context.Context, outputDirectory string, maxSize int64) error {
+func (c *client) downloadExport(ctx context.Context, outputDirectory, statePath string, maxSize int64) error {
 	defer c.httpClient.CloseIdleConnections()
+	if err := c.deleteAbandonedExport(ctx, statePath); err != nil {
+		return err
+	}
 	statusURL, err := c.startExport(ctx)
 	if err != nil {
 		return fmt.Errorf("start the export: %w", err)
 	}
-	defer c.deleteExport(ctx, statusURL)
+	defer func() {
+		if c.deleteExport(ctx, statusURL) {
+			_ = os.Remove(statePath) // The next call would only repeat the deletion.
+		}
+	}()
+	if err := durable.WriteFile(statePath, []byte(c.server.TokenURL+"\n"+statusURL.String()), 0o600); err != nil {
+		return err
+	}
 	d := &download{client: c, outputDirectory: outputDirectory, remainingSize: maxSize, isDownloaded: map[string]bool{}}
 	return d.downloadPages(ctx, statusURL)
+}
+
+// deleteAbandonedExport deletes the export in statePath, unless it belongs to another authorization server.
+func (c *client) deleteAbandonedExport(ctx context.Context, statePath string) error {
+	state, err := os.ReadFile(statePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if location, isSameServer := strings.CutPrefix(string(state), c.server.TokenURL+"\n"); isSameServer {
+		if statusURL, err := url.Parse(location); err == nil {
+			c.deleteExport(ctx, statusURL)
+		}
+	}
+	return err
 }
 
 func (c *client) startExport(ctx context.Context) (*url.URL, error) {
@@ -75,12 +76,20 @@ func (c *client) startExport(ctx context.Context) (*url.URL, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := http.Header{"Accept": {"application/fhir+json"}, "Prefer": {"respond-async"}}
 	var location string
-	err = c.sendRequest(ctx, request{exportURL, header, true, http.StatusAccepted, func(response *http.Response) error {
+	kickOff := request{url: exportURL, header: http.Header{"Accept": {"application/fhir+json"}, "Prefer": {"respond-async"}}, needsToken: true, expectedStatus: http.StatusAccepted}
+	kickOff.readResponse = func(response *http.Response) error {
 		location = response.Header.Get("Content-Location")
 		return nil
-	}})
+	}
+	err = c.sendRequest(ctx, kickOff)
+	// Versions 1 to 3 of the specification require a server to accept GET, and version 4 requires only POST.
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.statusCode == http.StatusMethodNotAllowed {
+		kickOff.url, kickOff.body = new(*exportURL), encodeParameters(exportURL.Query())
+		kickOff.url.RawQuery = ""
+		kickOff.header.Set("Content-Type", "application/fhir+json")
+		err = c.sendRequest(ctx, kickOff)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -90,102 +99,33 @@ func (c *client) startExport(ctx context.Context) (*url.URL, error) {
 	return exportURL.Parse(location)
 }
 
-// deleteExport cancels the export, or lets the server remove its files. They also expire, so a failure is ignored.
-func (c *client) deleteExport(ctx context.Context, statusURL *url.URL) {
+// encodeParameters returns query as a FHIR Parameters resource.
+func encodeParameters(query url.Values) []byte {
+	resource := map[string]any{"resourceType": "Parameters"}
+	var parameters []map[string]string
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		for _, value := range query[name] {
+			parameters = append(parameters, map[string]string{"name": name, "valueString": value})
+		}
+	}
+	if parameters != nil {
+		resource["parameter"] = parameters
+	}
+	data, _ := json.Marshal(resource) // Every string can be encoded.
+	return data
+}
+
+// deleteExport cancels the export, or lets the server remove its files. It reports whether a repetition would be useless.
+func (c *client) deleteExport(ctx context.Context, statusURL *url.URL) (isFinal bool) {
 	if statusURL.Scheme != "https" {
-		return
+		return true
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deleteTimeout)
 	defer cancel()
 	response, err := c.sendHTTPRequest((&http.Request{Method: http.MethodDelete, URL: statusURL, Header: http.Header{}}).WithContext(ctx), true)
-	if err == nil {
-		response.Body.Close()
-	}
-}
-
-func (d *download) downloadPages(ctx context.Context, pageURL *url.URL) error {
-	var merged manifest
-	for isVisited := map[string]bool{}; pageURL != nil; {
-		if isVisited[pageURL.String()] || len(isVisited) == maxPageCount {
-			return fmt.Errorf("the next links of the manifest form a cycle, or exceed %d pages", maxPageCount)
-		}
-		isVisited[pageURL.String()] = true
-		page, err := d.readPage(ctx, pageURL)
-		if err != nil {
-			return fmt.Errorf("read page %d of the manifest: %w", len(isVisited), err)
-		}
-		merged.TransactionTime, merged.Request = page.TransactionTime, cmp.Or(merged.Request, page.Request, d.server.ExportURL)
-		merged.Deleted = append(merged.Deleted, page.Deleted...)
-		for index := range page.Error { // Unlike an output file, an error file without a count may be empty.
-			page.Error[index].Count = cmp.Or(page.Error[index].Count, new(0))
-		}
-		for _, file := range slices.Concat(page.Error, page.Output) {
-			if err := d.downloadFile(ctx, pageURL, file, page.RequiresAccessToken); err != nil {
-				return fmt.Errorf("download file %d (type %.64q): %w", len(d.files)+1, file.Type, err)
-			}
-		}
-		pageURL, err = page.findNextURL(pageURL)
-		if err != nil {
-			return err
-		}
-	}
-	data, err := json.Marshal(map[string]any{
-		"transactionTime": merged.TransactionTime, "request": merged.Request, "output": d.files, "deleted": merged.Deleted,
-	})
 	if err != nil {
-		return err
+		return false
 	}
-	return os.WriteFile(filepath.Join(d.outputDirectory, "manifest.json"), data, 0o600)
-}
-
-// findNextURL returns nil for the last page.
-func (m *manifest) findNextURL(pageURL *url.URL) (*url.URL, error) {
-	for _, link := range m.Link {
-		if link.Relation == "next" {
-			return pageURL.Parse(link.URL)
-		}
-	}
-	return nil, nil
-}
-
-// readPage polls until the export is complete, so it reads no partial manifest.
-func (d *download) readPage(ctx context.Context, pageURL *url.URL) (page manifest, err error) {
-	header := http.Header{"Accept": {"application/json"}}
-	err = d.sendRequest(ctx, request{pageURL, header, true, http.StatusOK, func(response *http.Response) error {
-		page = manifest{}
-		return json.NewDecoder(io.LimitReader(response.Body, maxJSONSize)).Decode(&page)
-	}})
-	if err == nil && page.TransactionTime == "" {
-		err = errors.New("the response has no transactionTime, so it is not a manifest")
-	}
-	return page, err
-}
-
-func (d *download) downloadFile(ctx context.Context, pageURL *url.URL, file manifestFile, needsToken bool) error {
-	fileURL, err := pageURL.Parse(file.URL)
-	if err != nil || file.URL == "" {
-		return errors.New("its url is missing or invalid")
-	}
-	if d.isDownloaded[fileURL.String()] {
-		return nil
-	}
-	name, size := fmt.Sprintf("%06d.ndjson", len(d.files)+1), int64(0)
-	header := http.Header{"Accept": {"application/fhir+ndjson"}}
-	err = d.sendRequest(ctx, request{fileURL, header, needsToken, http.StatusOK, func(response *http.Response) error {
-		output, err := os.OpenFile(filepath.Join(d.outputDirectory, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if err != nil {
-			return err
-		}
-		size, err = io.Copy(output, io.LimitReader(response.Body, d.remainingSize+1))
-		if size > d.remainingSize {
-			err = errTooLarge
-		}
-		return errors.Join(err, output.Close())
-	}})
-	if err != nil {
-		return err
-	}
-	d.isDownloaded[fileURL.String()], d.remainingSize = true, d.remainingSize-size
-	d.files = append(d.files, manifestFile{file.Type, name, file.Count})
-	return nil
+	defer response.Body.Close()
+	return response.StatusCode != http.StatusTooManyRequests && !c.isTransient(newStatusError(response))
 }

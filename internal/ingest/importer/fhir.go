@@ -32,10 +32,9 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 		return err
 	}
 	collector := mcode.NewCollector(terms)
-	fileNames := map[string]bool{}
+	countsByFileName := map[string]mcode.ResourceCounts{}
 	for _, path := range paths {
 		name, _ := filepath.Rel(root, path) // path is root or below it
-		fileNames[filepath.Base(path)] = true
 		addFile := addJSONFile
 		if isNDJSON(path) {
 			addFile = addNDJSONFile
@@ -46,6 +45,7 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 			}
 			return err
 		}
+		collector.CountFileResources(countsByFileName, filepath.Base(path))
 		if !collector.EndFile() {
 			if path == root {
 				return errors.New(reasonNotFHIR)
@@ -53,10 +53,26 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 			result.addNote(name, reasonNotFHIR)
 		}
 	}
-	if err := collector.CheckComplete(fileNames); err != nil {
+	if err := collector.CheckComplete(countsByFileName); err != nil {
 		return err
 	}
+	result.addServerWarnings(collector)
 	return addCollectedResources(collector, terms, result)
+}
+
+// addServerWarnings reports what a server says about its own export.
+func (r *Result) addServerWarnings(collector *mcode.Collector) {
+	for _, resourceType := range collector.ListAbsentTypes() {
+		r.addNote(resourceType, "the export was requested with "+resourceType+", and has none; check that the token's scope covers the type")
+	}
+	for _, warning := range collector.ListServerWarnings() {
+		if warning.StatesOmission {
+			r.addMissingMapping(warning.Item)
+		} else {
+			r.Review.Add(warning.Item, "OperationOutcome", "")
+			r.addNote("OperationOutcome", "the server gave a warning, which can mean that resources are missing; it is a review item of [warnings]")
+		}
+	}
 }
 
 const reasonNotFHIR = "resourceType is missing, so the file holds no FHIR resource and is not read"
@@ -67,9 +83,11 @@ func listFHIRFiles(root string, result *Result) ([]string, error) {
 		return []string{root}, err
 	}
 	var paths []string
-	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+	err := WalkExport(root, func(name string, entry fs.DirEntry) error {
 		switch {
-		case err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
+		case entry.IsDir():
+			result.addNote(name, "the directory is hidden or belongs to the file system, and is not read")
+		case strings.HasPrefix(entry.Name(), "."):
 		case hasFHIRExtension(name):
 			paths = append(paths, filepath.Join(root, name))
 		case getExtension(name) == gzipExtension:
@@ -77,7 +95,7 @@ func listFHIRFiles(root string, result *Result) ([]string, error) {
 		default:
 			result.addNote(name, "the file is not read")
 		}
-		return err
+		return nil
 	})
 	if err == nil && len(paths) == 0 {
 		err = errors.New("the directory has no .json or .ndjson file and no data_clinical_patient.txt; for a case file, give the path of the file")

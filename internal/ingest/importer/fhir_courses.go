@@ -136,7 +136,7 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 			if history.administrations == nil {
 				history.administrations = make([]timeline.Administration, 0, len(chart.Doses))
 			}
-			i.addDose(history, dose)
+			i.addDose(history, chart, dose)
 		}
 	}
 	switch {
@@ -190,7 +190,7 @@ func (i chartImporter) listUnreadResults(chart *mcode.Chart, cancer *mcode.Cance
 // start. The dose then forms no regimen, and withdraws every line and outcome that would depend on it.
 const unattributedRangeDayCount = 31
 
-func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
+func (i chartImporter) addDose(history *cancerHistory, chart *mcode.Chart, dose mcode.Dose) {
 	administration := timeline.Administration{
 		Location: dose.Key, Start: dose.Start, End: dose.End, IsOngoing: dose.IsOngoing, IsAdjuvant: dose.IsAdjuvant,
 		IsAdvanced: dose.IsAdvanced, IsStartEstimated: dose.IsStartEstimated,
@@ -210,7 +210,7 @@ func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
 	case dose.Kind == mcode.Reported:
 		administration.DropReason = "the medication is only reported or was given elsewhere, so another hospital may count it"
 	case dose.HasNoResponse && administration.HasUsableStart():
-		history.assessments = append(history.assessments, timeline.Assessment{Date: timeline.SelectLater(timeline.NewDay(dose.Start.Last+1), dose.End), IsProgression: true})
+		history.assessments = append(history.assessments, timeline.Assessment{Date: chart.FindStopDate(&dose), IsProgression: true})
 	}
 	for _, missing := range dose.Medication.Missing {
 		administration.DropReason = i.reportError(missing, dose.Key, history.patientID)

@@ -3,10 +3,14 @@ package importer
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func readDocuments(t *testing.T, documents ...fhir.Object) (*Result, error) {
@@ -32,27 +36,31 @@ func TestIncompleteOrCollidingExportIsRefused(t *testing.T) {
 		documents []fhir.Object
 		cause     string // empty for a complete export
 	}{
-		"first page":           {[]fhir.Object{newPage("next")}, "further pages"},
-		"last page":            {[]fhir.Object{newPage("self").With("total", 2)}, "1 of 2 results"},
-		"linked pages":         {[]fhir.Object{newPage("next"), newPage("self")}, ""},
-		"last page twice":      {[]fhir.Object{newPage("next"), lastPage, lastPage}, ""},
-		"counted pages":        {[]fhir.Object{newPage("next").With("total", 2), newPage("previous").With("total", 2)}, ""},
-		"error":                {[]fhir.Object{{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "error"}}}}, "OperationOutcome"},
-		"truncated file":       {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "count": 2})}, "manifest lists at least 2"},
-		"absent file":          {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/3.json"}, fhir.Object{"type": "Observation", "url": "/4.json"})}, "4.json"},
-		"renamed file":         {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a", "count": 1})}, ""},
-		"incremental":          {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_since=2020")}, "_since"},
-		"partial elements":     {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_elements=id")}, "_elements"},
-		"no encounters":        {[]fhir.Object{newManifest(fhir.Object{"type": "Encounter", "url": "/a", "count": 1})}, "0 Encounter resources"},
-		"files without counts": {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a"}, fhir.Object{"type": "Observation", "url": "/b"})}, "at least 2"},
-		"file without a type":  {[]fhir.Object{newManifest(fhir.Object{"url": "/a", "count": 4})}, "3 total resources"},
-		"first manifest":       {[]fhir.Object{newManifest().With("link", []fhir.Object{{"relation": "next"}})}, "further pages"},
-		"deletions":            {[]fhir.Object{newManifest().With("deleted", []fhir.Object{{"type": "Bundle"}})}, "deleted"},
-		"only a later page":    {[]fhir.Object{newPage("previous")}, "earlier pages"},
-		"subsetted patient":    {[]fhir.Object{fhir.NewPatient("a").With("meta", subsetted)}, "SUBSETTED"},
-		"subsetted bundle":     {[]fhir.Object{fhir.NewBundle().With("meta", subsetted)}, "SUBSETTED"},
-		"two people":           {[]fhir.Object{newPerson("1"), newPerson("2").With("meta", newer)}, "same id"},
-		"two genders":          {[]fhir.Object{fhir.NewPatient("a").With("gender", "male"), fhir.NewPatient("a").With("gender", "female")}, "same id"},
+		"first page":             {[]fhir.Object{newPage("next")}, "further pages"},
+		"last page":              {[]fhir.Object{newPage("self").With("total", 2)}, "1 of 2 results"},
+		"linked pages":           {[]fhir.Object{newPage("next"), newPage("self")}, ""},
+		"last page twice":        {[]fhir.Object{newPage("next"), lastPage, lastPage}, ""},
+		"counted pages":          {[]fhir.Object{newPage("next").With("total", 2), newPage("previous").With("total", 2)}, ""},
+		"error":                  {[]fhir.Object{{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "error"}}}}, "OperationOutcome"},
+		"truncated file":         {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "count": 2})}, "manifest lists at least 2"},
+		"absent file":            {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/3.json"}, fhir.Object{"type": "Observation", "url": "/4.json"})}, "4.json"},
+		"renamed file":           {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a", "count": 1})}, ""},
+		"incremental":            {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_since=2020")}, "_since"},
+		"partial elements":       {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_elements=id")}, "_elements"},
+		"until":                  {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_until=2020")}, "_until"},
+		"filter on updates":      {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_typeFilter=Observation%3F_lastUpdated%3Dgt2020")}, "_lastUpdated"},
+		"outcome array":          {[]fhir.Object{newManifest().With("outcome", []fhir.Object{{"type": "OperationOutcome", "url": "/a"}})}, "0 OperationOutcome resources"},
+		"file with another body": {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/1.json"}), {"message": "unavailable"}}, `"1.json" with 0 Observation`},
+		"no encounters":          {[]fhir.Object{newManifest(fhir.Object{"type": "Encounter", "url": "/a", "count": 1})}, "0 Encounter resources"},
+		"files without counts":   {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a"}, fhir.Object{"type": "Observation", "url": "/b"})}, "at least 2"},
+		"file without a type":    {[]fhir.Object{newManifest(fhir.Object{"url": "/a", "count": 4})}, "3 total resources"},
+		"first manifest":         {[]fhir.Object{newManifest().With("link", []fhir.Object{{"relation": "next"}})}, "further pages"},
+		"deletions":              {[]fhir.Object{newManifest().With("deleted", []fhir.Object{{"type": "Bundle"}})}, "deleted"},
+		"only a later page":      {[]fhir.Object{newPage("previous")}, "earlier pages"},
+		"subsetted patient":      {[]fhir.Object{fhir.NewPatient("a").With("meta", subsetted)}, "SUBSETTED"},
+		"subsetted bundle":       {[]fhir.Object{fhir.NewBundle().With("meta", subsetted)}, "SUBSETTED"},
+		"two people":             {[]fhir.Object{newPerson("1"), newPerson("2").With("meta", newer)}, "same id"},
+		"two genders":            {[]fhir.Object{fhir.NewPatient("a").With("gender", "male"), fhir.NewPatient("a").With("gender", "female")}, "same id"},
 		"two servers": {[]fhir.Object{
 			response.With("id", "a").With("subject", fhir.Object{"reference": "https://east.example/Patient/1"}),
 			response.With("id", "b").With("subject", fhir.Object{"reference": "https://west.example/Patient/1"}),
@@ -118,4 +126,52 @@ func TestExportWithoutEncountersHasNoSurvivalOfTheDeadOnly(t *testing.T) {
 			t.Errorf("got %+v and the error %v, expected %d courses of alive_12m", result, err, expectedCount)
 		}
 	}
+}
+
+func TestServerWarningIsReported(t *testing.T) {
+	for _, test := range []struct {
+		severity, code, text, mappingText, expectedRefusal string
+		expectedItemCount                                  int
+	}{
+		{"information", "informational", "Export completed", "", "", 0},
+		{"warning", "processing", "Unknown parameter is ignored", "", "", 1},
+		{"warning", "processing", "20 resources of Patient/secret were omitted", "", `[warnings] "processing resources of were omitted"`, 1},
+		{"information", "informational", "3 resources were skipped", "", "[warnings]", 1},
+		{"warning", "processing", "7 resources were omitted", "'processing resources were omitted' = 'harmless'", "", 0},
+		{"warning", "processing", "", "processing = 'incomplete'", "partial search", 0},
+		{"information", "suppressed", "", "", "[warnings]", 0},
+		{"information", "suppressed", "", "suppressed = 'harmless'", "", 0},
+		{"error", "suppressed", "", "suppressed = 'harmless'", "partial search", 0},
+	} {
+		outcome := fhir.Object{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": test.severity, "code": test.code, "diagnostics": test.text}}}
+		bundle := fhir.NewBundle(outcome, lungCancer, firstDose, response)
+		result, err := readFiles(t, map[string]string{"a.json": string(bundle.Encode())}, "", "[warnings]\n"+test.mappingText)
+		if test.expectedRefusal == "" {
+			require.NoError(t, getRefusal(result, err))
+		} else {
+			requireError(t, getRefusal(result, err), test.expectedRefusal)
+		}
+		if err == nil {
+			require.Equal(t, len(result.ReviewEntries), test.expectedItemCount)
+		}
+	}
+}
+
+func TestRequestedTypeWithoutResourcesIsNoted(t *testing.T) {
+	result := require.Value(readDocuments(t, fhir.Object{"transactionTime": "2021", "request": "https://fhir.example/$export?_type=Condition,MedicationRequest"}))
+	requireRemark(t, result.Notes, "MedicationRequest", "has none")
+}
+
+func TestSnapshotDirectoriesAreNotRead(t *testing.T) {
+	root := t.TempDir()
+	for name, document := range map[string]fhir.Object{
+		"$export": fhir.NewBundle(lungCancer, firstDose, response), ".snapshot/daily.0": fhir.NewAdministration("2020-03-01", "docetaxel"),
+		"~snapshot": fhir.NewAdministration("2020-03-02", "docetaxel"), "$export/#recycle": fhir.NewAdministration("2020-03-03", "docetaxel"),
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, name), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name, "a.json"), document.Encode(), 0o600))
+	}
+	result, err := Read(root, Options{Definition: definition.DefaultDefinition()})
+	requireRegimens(t, result, err, "LUAD /1 cisplatin S?? []")
+	requireRemark(t, result.Notes, ".snapshot", "not read")
 }

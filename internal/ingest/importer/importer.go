@@ -46,6 +46,7 @@ func Read(path string, options Options) (*Result, error) {
 	}
 	result := &Result{Format: strings.ToLower(options.Format), definition: options.Definition, dates: terms.Dates, isLineAbsent: isDeclaredAbsent(terms, columnLine),
 		therapyMasks: map[string]uint64{}, today: timeline.NewCalendarDay(time.Now())}
+	result.HasMappingEntries = options.MappingFile != "" && !mapping.IsUnansweredReviewFile(options.MappingFile)
 	result.Review.IsAnswered = terms.IsDeclaredUnknown
 	if result.Format == "" {
 		result.Format = selectFormat(path, info.IsDir())
@@ -68,6 +69,9 @@ func Read(path string, options Options) (*Result, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	result.DependentTerms.GeneAliases = terms.AliasRecorder.ListUsedAliases()
+	if err := result.CheckCutoff(); err != nil {
+		result.addNote("export", err.Error())
+	}
 	result.checkPresumedSuccesses()
 	result.countPatients()
 	result.checkReviewLimits()

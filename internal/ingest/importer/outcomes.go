@@ -19,8 +19,10 @@ const (
 	// maxPresumedPercent is the share of the successes that short follow-up can reach without a note.
 	maxPresumedPercent = 15
 	// minUnverifiedCount is the number of courses with short follow-up from which an export without any visit has alive_12m withheld.
-	minUnverifiedCount   = 20
-	adviceDeathsComplete = "; the site withholds this endpoint until [dates] deaths_complete = true in the mapping file confirms that every death is recorded"
+	minUnverifiedCount = 20
+	// maxCutoffExcessDayCount allows for the visits between a cutoff and the day on which the export was made.
+	maxCutoffExcessDayCount = 31
+	adviceDeathsComplete    = "; the site withholds this endpoint until [dates] deaths_complete = true in the mapping file confirms that every death is recorded"
 )
 
 func (r *Result) isImplausible(date, birth timeline.Date) bool {
@@ -38,6 +40,10 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 	r.hasValidCourse, r.hasRecordedDeath = true, r.hasRecordedDeath || followUp.Death.IsKnown
 	if isCalendar {
 		followUp.Cutoff = r.dates.GetCutoff()
+		r.datedCount++
+		if followUp.Cutoff.AddDays(maxCutoffExcessDayCount).IsBefore(timeline.SelectLater(followUp.Start, timeline.SelectLater(followUp.LastContact, followUp.Death))) {
+			r.afterCutoffCount++
+		}
 	}
 	var results [profile.EndpointCount]timeline.LandmarkResult
 	results[noNextTreatmentIndex], results[aliveIndex] = followUp.DecideNoNextTreatment(), followUp.DecideAlive()
@@ -63,6 +69,16 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 		return reasonNoEndpoint
 	}
 	return reasonNotEvaluable
+}
+
+// CheckCutoff returns an error if the export has grown past the mapping's cutoff, which withholds the landmark outcomes of its later courses.
+func (r *Result) CheckCutoff() error {
+	const minCount, maxPercent = 3, 1
+	if r.afterCutoffCount < minCount || 100*r.afterCutoffCount <= maxPercent*r.datedCount {
+		return nil
+	}
+	return fmt.Errorf("[dates] cutoff in the mapping file is %s, but %d of %d courses have a start, contact or death over %d days later; set it to the export's last day",
+		r.dates.Cutoff, r.afterCutoffCount, r.datedCount, maxCutoffExcessDayCount)
 }
 
 // checkPresumedSuccesses guards the rule that half the follow-up is a success, which also

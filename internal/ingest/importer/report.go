@@ -194,11 +194,15 @@ func writeRemarkGroups(output io.Writer, heading string, remarks []Remark) {
 	fmt.Fprintf(output, "\n%s (%d):\n", heading, len(remarks))
 	for _, reason := range reasons {
 		locations := locationsByReason[reason]
+		fmt.Fprintf(output, "  %s (%d)\n", review.ReplaceControlCharacters(reason), len(locations))
+		if locations[0] == "" { // The report of an unattended import has no locations.
+			continue
+		}
 		list := strings.Join(locations[:min(len(locations), maxListedLocationCount)], ", ")
 		if len(locations) > maxListedLocationCount {
 			list += fmt.Sprintf(" and %d more (--json lists all)", len(locations)-maxListedLocationCount)
 		}
-		fmt.Fprintf(output, "  %s (%d)\n    %s\n", review.ReplaceControlCharacters(reason), len(locations), review.ReplaceControlCharacters(list))
+		fmt.Fprintf(output, "    %s\n", review.ReplaceControlCharacters(list))
 	}
 }
 

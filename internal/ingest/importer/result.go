@@ -76,6 +76,8 @@ type Result struct {
 	// DefinitionDependentRowCount is the number of rows that were dropped or lost a finding, and that another definition may read.
 	DefinitionDependentRowCount int
 	DependentTerms              cohort.DependentTerms
+	// HasMappingEntries is false without a mapping file, and for one with only unanswered review items.
+	HasMappingEntries bool
 	// ColumnUsage is zero for FHIR.
 	ColumnUsage ColumnUsage
 
@@ -90,6 +92,8 @@ type Result struct {
 	presumedCounts [profile.EndpointCount]int
 	// deathDependentCount is the number of courses that an omitted death would make a failure of no_next_treatment_6m.
 	deathDependentCount int
+	// datedCount is the number of courses with calendar dates, of which afterCutoffCount have a date long after the mapping's cutoff.
+	datedCount, afterCutoffCount int
 	// lostCount is the number of courses whose follow-up is too short for alive_12m.
 	lostCount            int
 	hasRecordedDeath     bool

@@ -186,10 +186,13 @@ func (s *study) addCourse(table *courseTable, row *clinicalRow, commonBiomarkers
 	}
 	hasOwnStage := values[columnStage] != ""
 	s.patients[row.patientID].fillRecord(&values)
-	if stage, _ := table.parseStage(values[columnStage]); row.followsFirstRegimen && !hasOwnStage && stage != "" && stage != "IV" {
-		values[columnStage] = ""
-		s.result.addNote(row.source.getLocation(), "stage: the patient's stage is below IV and can have changed since the first regimen, so it is not used; put it in the course file")
+	removeEarlyStage := func() {
+		if stage, _ := table.parseStage(values[columnStage]); row.followsFirstRegimen && !hasOwnStage && stage != "" && stage != "IV" {
+			values[columnStage] = ""
+			s.result.addNote(row.source.getLocation(), "stage: the patient's stage is below IV and can have changed since the first regimen, so it is not used; put it in the course file")
+		}
 	}
+	removeEarlyStage()
 	samples := s.tumorSamples[row.patientID]
 	if s.terms.Study.Samples == mapping.SamplesFirst {
 		samples = samples[:min(len(samples), 1)]
@@ -221,6 +224,7 @@ func (s *study) addCourse(table *courseTable, row *clinicalRow, commonBiomarkers
 		findings = tumor.appendFindings(findings, table.columns[firstDayColumn+dateStart])
 		if !start.IsBefore(cmp.Or(tumor.sampled, tumor.reported)) {
 			tumor.fillRecord(&values)
+			removeEarlyStage()
 		}
 	}
 	biomarkers, report := timeline.SelectFindings(findings, start)

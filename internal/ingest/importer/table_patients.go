@@ -110,7 +110,7 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 	if needsRegimens {
 		applyUnnamedTreatments(rows)
 	}
-	// Some exports state the death and the last contact on one row of the patient only.
+	// Some exports state the death on one row of the patient only, and the last contact of each course.
 	var death, lastContact timeline.Date
 	isDeathUnreadable := false
 	for index := range rows {
@@ -120,7 +120,7 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 	t.result.hasRecordedDeath = t.result.hasRecordedDeath || death.IsKnown
 	for index := range rows {
 		row := &rows[index]
-		row.followUp.Death, row.followUp.LastContact = cmp.Or(row.followUp.Death, death), cmp.Or(row.followUp.LastContact, lastContact)
+		row.followUp.Death, row.followUp.LastContact = cmp.Or(row.followUp.Death, death), lastContact
 		if isDeathUnreadable || slices.Contains(row.isUnreadable[:dateEnd], true) || !t.columns.hasDate(dateLastContact) {
 			row.followUp = timeline.FollowUp{}
 		}
@@ -182,5 +182,21 @@ func (t *courseTable) groupByCancer(rows []datedRow) (groups [][]*datedRow) {
 		}
 		groups[groupIndex] = append(groups[groupIndex], row)
 	}
+	for index := len(groups) - 1; index >= 0; index-- {
+		if earlierIndex := slices.IndexFunc(groups, func(earlier []*datedRow) bool { return t.continuesLines(groups[index], earlier) }); earlierIndex >= 0 {
+			groups[earlierIndex] = append(groups[earlierIndex], groups[index]...)
+			groups = slices.Delete(groups, index, index+1)
+		}
+	}
 	return groups
+}
+
+// continuesLines reports whether later is the cancer of earlier with another histology, as after a second biopsy:
+// both are of one organ, and the stated lines of later begin directly after one of earlier.
+func (t *courseTable) continuesLines(later, earlier []*datedRow) bool {
+	first := slices.MinFunc(later, func(a, b *datedRow) int { return cmp.Compare(a.statedLine, b.statedLine) })
+	tissue := t.vocabulary.GetTissue(first.course.CancerType)
+	return first.statedLine > 1 && tissue != "" && slices.ContainsFunc(earlier, func(row *datedRow) bool {
+		return row.statedLine == first.statedLine-1 && !first.start.IsBefore(row.start) && t.vocabulary.GetTissue(row.course.CancerType) == tissue
+	})
 }

@@ -19,9 +19,13 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 	var administrations []timeline.Administration
 	var progressions []timeline.Assessment
 	for _, row := range rows {
+		line := int(row.statedLine)
+		if !t.columns[columnLine] { // A default does not state that two rows are of one line.
+			line = 0
+		}
 		for _, given := range row.drugs.drugs {
 			administrations = append(administrations, timeline.Administration{
-				Drug: given, Start: row.start, End: row.end, IsAdjuvant: row.isAdjuvant, IsAdvanced: !row.isAdjuvant, Line: int(row.statedLine),
+				Drug: given, Start: row.start, End: row.end, IsAdjuvant: row.isAdjuvant, IsAdvanced: !row.isAdjuvant, Line: line,
 				MayBeSupportive: !row.statesTreatment && t.terms.MayHaveOtherUse(given, row.course.CancerType),
 			})
 		}

@@ -16,10 +16,23 @@ import (
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // unansweredColumn replaces the empty value in [columns], where that declares a column absent.
 const unansweredColumn = "?"
+
+const reviewFileHeader = "# Fill in each empty value, or enter \"unknown\". Keep this file as confidential as the export.\n"
+
+// unansweredLinePattern matches each line that addReviewEntries writes.
+var unansweredLinePattern = lazyregexp.New(`^(|#.*|version = \d+|\[\w+\]|"(\\.|[^"\\])*" = "\??"  #.*)$`)
+
+// IsUnansweredReviewFile reports whether UpdateReviewFile has created the file at path, and nobody has added a value to it.
+func IsUnansweredReviewFile(path string) bool {
+	text, _ := os.ReadFile(path) // Load reports an unreadable file.
+	return bytes.HasPrefix(text, []byte(reviewFileHeader)) &&
+		!slices.ContainsFunc(strings.Split(string(text), "\n"), func(line string) bool { return !unansweredLinePattern.MatchString(line) })
+}
 
 // UpdateReviewFile adds entries to the mapping file at path, or creates it. It replaces the file atomically.
 func UpdateReviewFile(path string, entries []review.Entry, networkDefinition *definition.Definition) (addedCount int, err error) {
@@ -47,7 +60,7 @@ func addReviewEntries(input io.Reader, entries []review.Entry) (text []byte, add
 		return nil, 0, err
 	}
 	if len(text) == 0 {
-		text = fmt.Appendf(nil, "# Fill in each empty value, or enter \"unknown\". Keep this file as confidential as the export.\nversion = %d\n", FormatVersion)
+		text = fmt.Appendf(nil, "%sversion = %d\n", reviewFileHeader, FormatVersion)
 	} else if !bytes.HasSuffix(text, []byte("\n")) {
 		text = append(text, '\n')
 	}

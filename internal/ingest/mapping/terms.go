@@ -29,6 +29,9 @@ const (
 // CallPresent is the value of [calls] for an alteration.
 const CallPresent = "present"
 
+// WarningHarmless is the value of [warnings] that accepts an export.
+const WarningHarmless = "harmless"
+
 // Table describes a table of the mapping file whose keys are free text or local codes. review.FoldKey compares them.
 type Table struct {
 	Name string
@@ -60,8 +63,10 @@ var (
 	Calls = newKeywordTable("calls", CallPresent, "ignore")
 	// Elsewhere has the values of the column given_elsewhere.
 	Elsewhere = newKeywordTable("given_elsewhere", "yes", "no")
+	// Warnings says whether a warning of a FHIR server means that its export lacks a record of a cancer.
+	Warnings = newKeywordTable("warnings", WarningHarmless, "incomplete")
 
-	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG}
+	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG, Warnings}
 )
 
 func newKeywordTable(name string, keywords ...string) *Table {

@@ -37,6 +37,8 @@ type Assessment struct {
 	Cancer *Cancer
 	Date   timeline.Date
 	Status mapping.Term
+
+	statusRank int
 }
 
 // Note says why a resource is not used, or not as written.
@@ -95,6 +97,8 @@ type chartBuilder struct {
 	*Collector
 	*Chart
 	birth timeline.Date
+	// sortedRecords holds the patient's records in order of their keys.
+	sortedRecords []*record
 	// cancersByKey has several cancers for a Condition that fits more than one.
 	cancersByKey map[string][]*Cancer
 	// otherConditions says of every other Condition whether it concerns cancer, as a metastasis does.
@@ -126,6 +130,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
 	}
 	slices.SortFunc(source.records, func(first, second *record) int { return strings.Compare(first.key, second.key) })
+	b.sortedRecords = source.records
 	b.addReferenceTargets(source.records)
 	if b.Exclusion != "" {
 		return &Chart{PatientID: patientID, Exclusion: b.Exclusion}
@@ -143,6 +148,8 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 			b.addFact(item)
 		}
 	}
+	b.removeWithheldOrders()
+	b.removeReplacedAssessments()
 	if len(b.Cancers) > 1 {
 		b.attributeDosesByDrug()
 	}
@@ -193,13 +200,29 @@ func (b *chartBuilder) addReferenceTargets(records []*record) {
 	b.addCancers(conditions)
 }
 
-func (b *chartBuilder) addAssessment(origin Origin, status mapping.Term) {
-	b.Assessments = append(b.Assessments, Assessment{origin.Cancers[0], toRange(origin.Date), status})
+func (b *chartBuilder) addAssessment(origin Origin, status mapping.Term, statusRank int) {
+	b.Assessments = append(b.Assessments, Assessment{origin.Cancers[0], toRange(origin.Date), status, statusRank})
 	b.addUnresolvedNames(origin.Key, listUnresolvedNames(b.mapping.Outcomes, status, func(name mapping.Term) *review.Item {
 		_, err := b.mapping.ResolveOutcome(name)
 		item, _ := errors.AsType[*review.Item](err)
 		return item
 	}))
+}
+
+// removeReplacedAssessments keeps, for each cancer and day, the assessments with the latest status, such as corrected after preliminary.
+func (b *chartBuilder) removeReplacedAssessments() {
+	type scan struct {
+		cancer *Cancer
+		date   timeline.Date
+	}
+	highestRanks := map[scan]int{}
+	for _, assessment := range b.Assessments {
+		key := scan{assessment.Cancer, assessment.Date}
+		highestRanks[key] = max(highestRanks[key], assessment.statusRank)
+	}
+	b.Assessments = slices.DeleteFunc(b.Assessments, func(assessment Assessment) bool {
+		return assessment.Date.First == assessment.Date.Last && assessment.statusRank < highestRanks[scan{assessment.Cancer, assessment.Date}]
+	})
 }
 
 func (b *chartBuilder) addFact(item *record) {
@@ -242,7 +265,7 @@ func (b *chartBuilder) addFact(item *record) {
 		case origin.Date == "":
 			exclusion = "the disease status has no date"
 		default:
-			b.addAssessment(origin, read.term.toTerm())
+			b.addAssessment(origin, read.term.toTerm(), read.statusRank)
 		}
 		if exclusion != "" {
 			b.Notes = append(b.Notes, Note{Key: item.key, Reason: exclusion})

@@ -46,8 +46,9 @@ type Collector struct {
 	contactDates    map[string]string   // each unresolved subject to the last day on which it was seen, or ""
 	visitedSubjects map[string]bool     // the unresolved subjects of the Encounters
 	// copies holds the pairs of records with one key whose references differ. They can be compared only once all references resolve.
-	copies    [][2]record
-	inventory inventory
+	copies         [][2]record
+	inventory      inventory
+	serverWarnings []ServerWarning
 	// entryBuffer has room for one entry per document of a call of AddDocuments.
 	entryBuffer []entry
 	// hasResource and hasOtherDocument describe the current file.
@@ -137,6 +138,7 @@ func (c *Collector) addEntry(item entry) error {
 		return errNotAResource
 	}
 	c.inventory.addEntry(item)
+	c.serverWarnings = append(c.serverWarnings, item.warnings...)
 	if item.contactDate > c.contactDates[item.contactSubject] && !c.isPlaceholder(item.contactDate, timeline.Date{}) {
 		c.contactDates[item.contactSubject] = item.contactDate
 	} else if _, isKnown := c.contactDates[item.contactSubject]; !isKnown && item.contactSubject != "" {

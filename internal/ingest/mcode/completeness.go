@@ -2,13 +2,8 @@ package mcode
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"net/url"
-	"path"
 	"slices"
-	"strings"
 )
 
 // IncompleteError reports that the documents themselves say that resources are missing.
@@ -19,24 +14,6 @@ type IncompleteError struct {
 }
 
 func (e *IncompleteError) Error() string { return "the export is incomplete: it " + e.Problem }
-
-// incompleteIssueCodes are the FHIR issue types with which a server warns that it has omitted results.
-var incompleteIssueCodes = []string{"incomplete", "suppressed", "timeout", "too-costly", "throttled", "transient", "exception", "forbidden"}
-
-func checkOperationOutcome(document []byte) error {
-	var outcome struct {
-		Issue []struct{ Severity, Code string }
-	}
-	if err := json.Unmarshal(document, &outcome); err != nil {
-		return describeJSONError(document, err)
-	}
-	for _, issue := range outcome.Issue {
-		if issue.Severity == "fatal" || issue.Severity == "error" || slices.Contains(incompleteIssueCodes, issue.Code) {
-			return &IncompleteError{fmt.Sprintf("has an OperationOutcome that reports a failed or partial search (severity %.16q, code %.32q)", issue.Severity, issue.Code)}
-		}
-	}
-	return nil
-}
 
 // searchPage is what a Bundle states about the search that it belongs to.
 type searchPage struct {
@@ -54,35 +31,17 @@ func (p *searchPage) countEntry(resourceType, searchMode string) {
 	}
 }
 
-// manifest is the completion response of a bulk export.
-type manifest struct {
-	Request                string
-	Output, Error, Deleted []manifestFile
-	Link                   []struct{ Relation string }
-}
-
-type manifestFile struct {
-	Type, URL string
-	Count     *int
-}
-
-func (f manifestFile) isRead() bool {
-	return f.Type == "" || f.Type == "OperationOutcome" || isReadType(f.Type)
-}
-
-func (m *manifest) hasNextPage() bool {
-	return slices.ContainsFunc(m.Link, func(link struct{ Relation string }) bool { return link.Relation == "next" })
-}
-
 // inventory compares what the documents announce with what they hold.
 type inventory struct {
-	resourceCounts map[string]int // by type, with every copy
-	selfURLs       map[string]bool
-	partialPages   []*searchPage
-	lastPages      map[searchPage]bool
+	resourceCounts ResourceCounts
+	// attributedCounts is the part of resourceCounts that CountFileResources has assigned to a file.
+	attributedCounts ResourceCounts
+	selfURLs         map[string]bool
+	partialPages     []*searchPage
+	lastPages        map[searchPage]bool
 	// openPageCount is the number of pages with a next link, less that of the pages with a previous link that are not known to be complete.
 	openPageCount int
-	manifests     []*manifest
+	manifests     []*Manifest
 	// pages holds every page that has a link.
 	pages []*searchPage
 }
@@ -138,81 +97,15 @@ func (i *inventory) checkPages() error {
 	return nil
 }
 
-// checkManifest refuses a partial request. For files without a count it compares the names, if the client has kept any.
-func (i *inventory) checkManifest(listed *manifest, fileNames map[string]bool) error {
-	if request, err := url.Parse(listed.Request); err == nil && request.Query().Has("_since") {
-		return &IncompleteError{"was requested with _since, so it holds only the resources that have changed"}
-	} else if err == nil && request.Query().Has("_elements") {
-		return &IncompleteError{"was requested with _elements, so its resources can lack a death or a status"}
-	} else if len(listed.Deleted) > 0 {
-		return &IncompleteError{"has a manifest that lists deleted resources, so it holds only the changes to an earlier export"}
-	}
-	if listed.hasNextPage() && !slices.ContainsFunc(i.manifests, func(other *manifest) bool { return !other.hasNextPage() }) {
-		return &IncompleteError{"has further pages, which the next link of its manifest names"}
-	}
-	absentName, hasOriginalName := "", false
-	for _, file := range slices.Concat(listed.Output, listed.Error) {
-		location, _, _ := strings.Cut(file.URL, "?")
-		name := path.Base(location)
-		if isPresent := fileNames[name] || fileNames[name+".ndjson"]; isPresent {
-			hasOriginalName = true
-		} else if file.Count == nil && file.isRead() {
-			absentName = name
-		}
-	}
-	if hasOriginalName && absentName != "" {
-		return &IncompleteError{fmt.Sprintf("lacks the file %.128q, which its manifest lists", absentName)}
-	}
-	return nil
-}
-
-// checkCounts compares the resources of each type with the manifests, because clients rename the files that they download.
-func (i *inventory) checkCounts() error {
-	expectedCounts, actualCounts := i.countListedResources(), maps.Clone(i.resourceCounts)
-	// A file without a type can hold any resource.
-	expectedCounts[anyType], actualCounts[anyType] = sumCounts(expectedCounts), sumCounts(actualCounts)-actualCounts[""]
-	delete(expectedCounts, "")
-	for _, resourceType := range slices.Sorted(maps.Keys(expectedCounts)) {
-		if actual, expected := actualCounts[resourceType], expectedCounts[resourceType]; actual < expected {
-			return &IncompleteError{fmt.Sprintf("has %d %s resources, and its manifest lists at least %d", actual, resourceType, expected)}
-		}
-	}
-	return nil
-}
-
-// anyType names the total in an error. It sorts after every resource type.
-const anyType = "total"
-
-// countListedResources returns the least number of resources per type that the pages of a manifest list. A file without a count has at least one.
-func (i *inventory) countListedResources() map[string]int {
-	counts, isCounted := map[string]int{}, map[string]bool{}
-	for _, listed := range i.manifests {
-		for _, file := range slices.Concat(listed.Output, listed.Error) {
-			if file.isRead() && !isCounted[file.URL] {
-				isCounted[file.URL] = file.URL != ""
-				counts[file.Type] += *cmp.Or(file.Count, new(1))
-			}
-		}
-	}
-	return counts
-}
-
-func sumCounts(counts map[string]int) (sum int) {
-	for _, count := range counts {
-		sum += count
-	}
-	return sum
-}
-
 // CheckComplete returns an *IncompleteError if a Bundle or a manifest announces
-// resources that were not added. fileNames holds the base names of the export's files.
-func (c *Collector) CheckComplete(fileNames map[string]bool) error {
+// resources that were not added. files holds the result of CountFileResources for each base name of the export's files.
+func (c *Collector) CheckComplete(files map[string]ResourceCounts) error {
 	for _, listed := range c.inventory.manifests {
-		if err := c.inventory.checkManifest(listed, fileNames); err != nil {
+		if err := c.inventory.checkManifest(listed, files); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(c.inventory.checkCounts(), c.inventory.checkPages())
+	return cmp.Or(c.inventory.checkCounts(), c.inventory.checkFiles(files), c.inventory.checkPages())
 }
 
 // ListUnreadTypes returns the added resource types that can hold a treatment or a finding, but that no chart uses.

@@ -38,6 +38,8 @@ type content struct {
 	stage, ecog string
 	// hasPoorECOG is timeline.PerformanceStatus.IsPoor.
 	hasPoorECOG bool
+	// isOtherScale is set for a performance status that is no ECOG score.
+	isOtherScale bool
 	// reviewItems holds a table, a key and a hint for each unresolved term.
 	reviewItems stringList
 	// unresolvedNames holds the names of a primary cancer that need the diagnosis grammar, which is too slow to run before the limit of a chart applies.
@@ -50,9 +52,11 @@ type content struct {
 	exclusion                        string
 	note                             string
 	isCancerRelated, hasCancerReason bool
-	condition                        conditionState
-	dose                             DoseState
-	result                           testResult
+	// isWithheld is set for an administration or a statement which says that the drug was not given.
+	isWithheld bool
+	condition  conditionState
+	dose       DoseState
+	result     testResult
 	// isPathogenic and isAmbiguous are those of an implication's classification.
 	isPathogenic, isAmbiguous bool
 	// ifPathogenic is set for a variant with unread genes, and holds if an implication classifies it as pathogenic.
@@ -61,7 +65,7 @@ type content struct {
 
 // concernsCancer is false if a chart reads no date and no further element of the resource.
 func (c content) concernsCancer(resourceType string) bool {
-	return c.kind != kindNone || resourceType == "Specimen"
+	return c.kind != kindNone || c.isWithheld || resourceType == "Specimen"
 }
 
 // variantReading is the part of a variant's content that depends on its classification.
@@ -97,7 +101,9 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content, 
 		read = c.readCondition(item)
 	default:
 		if item.ResourceType == "Medication" || item.isVoid() || c.readsOnlyProducts {
-			return readDrug(item), true // for references to it, and for FindOrderedMedication
+			read = readDrug(item) // for references to it, and for FindOrderedMedication
+			read.isWithheld = !c.readsOnlyProducts && !isTestData && (item.Status == "not-done" || item.Status == "not-taken")
+			return read, true
 		}
 		read = c.readDose(item)
 	}
@@ -131,8 +137,10 @@ func (c *Collector) readObservation(item *resource) content {
 		if !item.hasCodedValue() {
 			return content{}
 		}
-		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm())}
-	case item.Code.hasCode(ecogCodes...):
+		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm()), statusRank: getStatusRank(item.Status)}
+	case item.Code.hasCode(karnofskyCodes...) || item.Code.mentionsAny("karnofsky", "lansky"):
+		return c.readOtherScale(item)
+	case item.Code.hasCode(ecogCodes...) || item.Code.hasCode(ecogGradeCodes...) || item.Code.namesECOG():
 		return c.readECOG(item)
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)

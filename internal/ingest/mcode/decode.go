@@ -29,7 +29,8 @@ type entry struct {
 	// contactDate is a date on which the patient that contactSubject refers to was seen.
 	contactSubject, contactDate string
 	page                        *searchPage
-	manifest                    *manifest
+	manifest                    *Manifest
+	warnings                    []ServerWarning
 }
 
 // envelope is any resource, a Bundle or the manifest of a bulk export.
@@ -80,7 +81,7 @@ func (c *Collector) appendEntries(entries []entry, document []byte, parent bundl
 	case envelope.ResourceType == "Bundle":
 		return c.appendBundleEntries(entries, document, parent)
 	case envelope.ResourceType == "OperationOutcome":
-		err = checkOperationOutcome(document)
+		decoded.warnings, err = c.readOperationOutcome(document)
 	case envelope.ResourceType == "" && envelope.TransactionTime != "":
 		err = json.Unmarshal(document, &decoded.manifest)
 	case envelope.ResourceType == "":

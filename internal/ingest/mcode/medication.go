@@ -153,7 +153,7 @@ func (c *Collector) readDose(item *resource) content {
 	dosages := decodeList[dosage](item.Dosage)
 	// A dose that is on hold has begun only if it has an amount.
 	if hasAmount := len(dosages) == 1 && dosages[0].Dose.Value != nil; read.dose.Kind == Administered && (hasAmount && *dosages[0].Dose.Value <= 0 || !hasAmount && item.Status == "on-hold") {
-		read.exclusion = "the dose is zero or was held, so it is not known to have been given"
+		read.exclusion, read.isWithheld = "the dose is zero or was held, so it is not known to have been given", true
 	}
 	isOral := false
 	for _, instruction := range append(dosages, item.DosageInstruction...) {
@@ -187,8 +187,9 @@ func getDoseKind(item *resource) DoseKind {
 const reasonLocalRoute = "the drug was applied to the eye or the skin, so it is not a systemic treatment"
 
 func (b *chartBuilder) addDose(item *record, read *content) {
+	reasonSource := b.inheritFromOrder(item, read)
 	dose := Dose{Origin: Origin{Key: item.key}, Medication: b.getMedication(item), DoseState: read.dose}
-	named, isRelated, exclusion := b.resolveTargets(item, read)
+	named, isRelated, exclusion := b.resolveTargets(reasonSource, read)
 	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
 		b.OtherMedications = append(b.OtherMedications, dose.Medication)
 		return

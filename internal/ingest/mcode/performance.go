@@ -1,13 +1,16 @@
 package mcode
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 var (
@@ -15,10 +18,50 @@ var (
 	ecogCodes = []string{"89247-1", "89262-0", "423740007"}
 	// ecogAnswerCodes holds the LOINC answer of each score.
 	ecogAnswerCodes = []string{"LA9622-7", "LA9623-5", "LA9624-3", "LA9625-0", "LA9626-8"}
+	// ecogGradeCodes holds the SNOMED CT code of each score, which can be the code of an Observation or its value.
+	ecogGradeCodes = []string{"425389002", "422512005", "422894000", "423053003", "423237006"}
+	// karnofskyCodes holds the LOINC code of the Karnofsky score.
+	karnofskyCodes = []string{"89243-0"}
+	// ecogNamePattern matches a whole name of the scale. ECoG is also an electrocorticogram, whose value is no score.
+	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|zubrod|who|ps|performance|status|scale|score|grade)[ /()-]*)+$`)
 )
 
+// mentionsAny reports whether a name of c contains one of words, which are in lower case.
+func (c concept) mentionsAny(words ...string) bool {
+	hasWord := func(name string) bool {
+		name = strings.ToLower(name)
+		return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(name, word) })
+	}
+	return hasWord(c.Text) || slices.ContainsFunc(c.Coding, func(item coding) bool { return hasWord(item.Display) })
+}
+
+func (c concept) namesECOG() bool {
+	return c.mentionsAny("ecog", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, ecogNamePattern.MatchString)
+}
+
+// readOtherScale makes a Karnofsky or Lansky score a review item, because the tables that convert it to an ECOG score disagree.
+func (c *Collector) readOtherScale(item *resource) content {
+	scale, value := "Karnofsky", cmp.Or(item.getScoreTerm().Names...)
+	if value == "" {
+		return content{}
+	} else if item.Code.mentionsAny("lansky") {
+		scale = "Lansky"
+	}
+	read := c.readScore(mapping.NewTerm(scale + " " + value))
+	read.isOtherScale = true
+	return read
+}
+
 func (c *Collector) readECOG(item *resource) content {
-	term := item.getECOGTerm()
+	for score := range ecogAnswerCodes {
+		if item.ValueCodeableConcept.hasCode(ecogAnswerCodes[score], ecogGradeCodes[score]) || item.Code.hasCode(ecogGradeCodes[score]) && !item.hasCodedValue() && !item.hasNumericValue() {
+			return c.readScore(mapping.NewTerm(strconv.Itoa(score)))
+		}
+	}
+	return c.readScore(item.getScoreTerm())
+}
+
+func (c *Collector) readScore(term mapping.Term) content {
 	ecog, unresolved := c.mapping.ResolveECOG(term)
 	scores := term.Names
 	if score, isMapped := c.mapping.LookupEntry(mapping.ECOG, term); isMapped {
@@ -32,7 +75,7 @@ func (c *Collector) readECOG(item *resource) content {
 	return read
 }
 
-func (r *resource) getECOGTerm() mapping.Term {
+func (r *resource) getScoreTerm() mapping.Term {
 	var quantity struct {
 		Comparator string
 		Value      json.Number
@@ -43,16 +86,13 @@ func (r *resource) getECOGTerm() mapping.Term {
 	case json.Unmarshal(r.ValueQuantity, &quantity) == nil:
 		return mapping.NewTerm(quantity.Comparator + quantity.Value.String())
 	}
-	term := r.getValue().toTerm()
-	for score, code := range ecogAnswerCodes {
-		if r.ValueCodeableConcept.hasCode(code) {
-			return mapping.NewTerm(strconv.Itoa(score))
-		}
-	}
-	return term
+	return r.getValue().toTerm()
 }
 
+// addPerformanceStatus lets an untranslated score of another scale neither hide an ECOG score nor count toward the limits of the review.
 func (b *chartBuilder) addPerformanceStatus(origin Origin, read *content) {
-	b.addUnresolvedTerms(origin.Key, read.reviewItems, true)
-	b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
+	b.addUnresolvedTerms(origin.Key, read.reviewItems, !read.isOtherScale)
+	if !read.isOtherScale || read.ecog != "" || read.hasPoorECOG {
+		b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
+	}
 }

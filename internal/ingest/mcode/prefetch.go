@@ -18,7 +18,7 @@ var namedTestCodes = []string{"55766-0", "55769-4", "58483-9", "79718-3", "81711
 
 // ListObservationCodes returns the code of every Observation that a chart or ReadPatientConditions identifies by its code, and namedTestCodes.
 func ListObservationCodes() []string {
-	codes := slices.Concat(stageGroupCodes, metastasisCategoryCodes, diseaseStatusCodes, ecogCodes, []string{variantCode, implicationCode},
+	codes := slices.Concat(stageGroupCodes, metastasisCategoryCodes, diseaseStatusCodes, ecogCodes, ecogGradeCodes, karnofskyCodes, []string{variantCode, implicationCode},
 		namedTestCodes, slices.Sorted(maps.Keys(testNamesByCode)))
 	for _, test := range patientTests {
 		codes = append(codes, test.codes...)

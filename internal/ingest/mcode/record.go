@@ -27,6 +27,8 @@ type record struct {
 // references holds the unresolved references of a resource.
 type references struct {
 	subject, medication, specimen string
+	// order is the MedicationRequest of an administration or a statement.
+	order string
 	// focus holds the focus of an Observation, the reasons of a medication, or the variants that an implication classifies.
 	focus stringList
 }
@@ -120,7 +122,7 @@ func (c *Collector) newRecord(item *resource, parent bundleContext) (*record, er
 	err := truncateDates(&itemDates.start, &itemDates.end, &itemDates.recorded)
 	return &record{
 		key: item.ResourceType + "/" + cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL), issueTime: issueTime,
-		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, item.Specimen.Reference, newStringList(focus)}),
+		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, item.Specimen.Reference, item.findOrderReference(), newStringList(focus)}),
 		dates:      unique.Make(itemDates),
 		content:    unique.Make(read),
 	}, err

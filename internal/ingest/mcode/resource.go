@@ -68,6 +68,8 @@ type resource struct {
 	ReportedBoolean           bool             `json:"reportedBoolean"`
 	ReportedReference         reference        `json:"reportedReference"`
 	InformationSource         reference        `json:"informationSource"`
+	Request                   json.RawMessage  `json:"request"`
+	BasedOn                   json.RawMessage  `json:"basedOn"`
 	Requester                 json.RawMessage  `json:"requester"`
 	Note                      json.RawMessage  `json:"note"`
 	Dosage                    json.RawMessage  `json:"dosage"`

@@ -1,6 +1,9 @@
 package review
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Unresolved values are not missing at random, so many of them bias the rates. journal/review-file.md has the reasons for these limits.
 const (
@@ -34,7 +37,8 @@ func (l *List) checkShare(affectedCount, patientCount, limitPercent int) error {
 	if 100*affectedCount <= limitPercent*patientCount {
 		return nil
 	}
-	first := l.ListEntries()[0]
+	getCount := func(entry Entry) int { return l.affectingCounts[[2]string{entry.Table, FoldKey(entry.Key)}] }
+	first := slices.MaxFunc(l.ListEntries(), func(a, b Entry) int { return getCount(a) - getCount(b) })
 	return fmt.Errorf("%d of %d patients have an unresolved term, more than %d%%; the most frequent is [%s] %.128q",
 		affectedCount, max(patientCount, affectedCount), limitPercent, first.Table, first.Key)
 }

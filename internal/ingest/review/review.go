@@ -55,6 +55,8 @@ type List struct {
 	entries map[[2]string]*Entry
 	// isRequiredByPatient has a key for each affected patient. The value is set if one of the patient's items is required.
 	isRequiredByPatient map[string]bool
+	// affectingCounts holds the number of each entry's occurrences that count toward a limit.
+	affectingCounts map[[2]string]int
 }
 
 // Add records one occurrence of item. patientID is "" if the term can change no count, so that it does not count toward a limit.
@@ -63,7 +65,7 @@ func (l *List) Add(item *Item, location, patientID string) {
 		return
 	}
 	if l.entries == nil {
-		l.entries, l.isRequiredByPatient = map[[2]string]*Entry{}, map[string]bool{}
+		l.entries, l.isRequiredByPatient, l.affectingCounts = map[[2]string]*Entry{}, map[string]bool{}, map[[2]string]int{}
 	}
 	key := [2]string{item.Table, FoldKey(item.Key)}
 	entry := l.entries[key]
@@ -74,6 +76,7 @@ func (l *List) Add(item *Item, location, patientID string) {
 	entry.OccurrenceCount++
 	entry.IsRequired = entry.IsRequired || item.IsRequired
 	if patientID != "" {
+		l.affectingCounts[key]++
 		l.isRequiredByPatient[patientID] = l.isRequiredByPatient[patientID] || item.IsRequired
 	}
 }

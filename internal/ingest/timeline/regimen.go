@@ -142,8 +142,7 @@ func FindCertainNextTreatment(regimens []Regimen) Date {
 	isNew := func(given Drug) bool { return !first.HasAnyDrug([]Drug{given}) }
 	for index := 1; index < len(regimens); index++ {
 		later := &regimens[index]
-		isSameLine := first.statedLine > 0 && first.statedLine < profile.MaxLine && later.statedLine == first.statedLine // MaxLine can stand for any later line.
-		if later.transition == newLine && !later.MayBeSupportive && (later.followsProgression || !isSameLine && slices.ContainsFunc(later.Drugs, isNew)) {
+		if later.transition == newLine && !later.MayBeSupportive && (later.followsProgression || !isSameLine(first.statedLine, later.statedLine) && slices.ContainsFunc(later.Drugs, isNew)) {
 			return regimens[index-1].NextTreatment
 		}
 	}
@@ -311,6 +310,9 @@ func (r *Regimen) addContinuedDrugs(earlier []*episode) []*episode {
 	return earlier
 }
 
+// isSameLine compares two stated lines. profile.MaxLine can stand for any later line.
+func isSameLine(a, b int) bool { return a == b && a > 0 && a < profile.MaxLine }
+
 func areDifferentLines(a, b int) bool { return a != b && a != 0 && b != 0 }
 
 // canInclude is false for an episode that starts too late, or that the export puts in another line or setting.
@@ -417,6 +419,8 @@ func classifyTransition(line []*episode, next *Regimen, bound delayBound) transi
 		case slices.ContainsFunc(line, func(e *episode) bool {
 			return bound.getDelay(e.lastDate, next.Start) <= maxSwitchDelay && e.Drug.IsFollowedByPlan(added)
 		}) && !slices.ContainsFunc(line, func(e *episode) bool { return e.Drug.Key == added.Key && e.End.IsKnown }):
+			result = maintenance
+		case isSameLine(line[0].Line, next.statedLine):
 			result = maintenance
 		default:
 			return newLine

@@ -46,5 +46,10 @@ func (r *Regimen) findBestResponseUntil(end Date, assessments []Assessment) (isR
 	})
 	slices.SortStableFunc(own, func(a, b Assessment) int { return cmp.Compare(a.Date.First, b.Date.First) })
 	index := slices.IndexFunc(own, func(a Assessment) bool { return a.IsResponse || a.IsProgression })
+	if index >= 0 && slices.ContainsFunc(own[index:], func(a Assessment) bool {
+		return a.Date == own[index].Date && (a.IsResponse || a.IsProgression) && a.IsResponse != own[index].IsResponse
+	}) {
+		return false, false // A response and a progression of one date have no order.
+	}
 	return index >= 0 && own[index].IsResponse, len(own) > 0
 }

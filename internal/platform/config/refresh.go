@@ -25,6 +25,8 @@ type Refresh struct {
 	KeptBackupCount int    `toml:"kept_backup_count"`
 	// Timeout limits the time in which the source delivers the export.
 	Timeout Duration `toml:"timeout"`
+	// SettleTime is how long File must be unmodified before its writer is assumed to have finished.
+	SettleTime Duration `toml:"settle_time"`
 	// WorkingDirectory holds the file. Command runs in it.
 	WorkingDirectory string `toml:"-"`
 }
@@ -45,7 +47,7 @@ type BulkDataServer struct {
 
 // LoadRefresh reads and validates a Refresh file.
 func LoadRefresh(path string) (*Refresh, error) {
-	refresh := &Refresh{MappingFile: "mapping.toml", KeptBackupCount: 12, Timeout: Duration(24 * time.Hour), WorkingDirectory: "."}
+	refresh := &Refresh{MappingFile: "mapping.toml", KeptBackupCount: 12, Timeout: Duration(24 * time.Hour), SettleTime: Duration(time.Minute), WorkingDirectory: "."}
 	return refresh, loadFile(path, refresh)
 }
 
@@ -74,6 +76,9 @@ func (r *Refresh) Validate() error {
 	}
 	if r.Timeout <= 0 {
 		problems = append(problems, errors.New("timeout must be positive"))
+	}
+	if r.SettleTime <= 0 {
+		problems = append(problems, errors.New("settle_time must be positive"))
 	}
 	if server := r.FHIR; server != nil {
 		problems = append(problems, validateHTTPSURL("fhir.export_url", server.ExportURL), validateHTTPSURL("fhir.token_url", server.TokenURL),

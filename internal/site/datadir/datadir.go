@@ -29,6 +29,8 @@ const (
 	PauseWitnessFileName  = "pause-witness"
 	RefreshFileName       = "refresh.cbor"
 	RefreshLockFileName   = "refresh.lock"
+	// RefreshStatusURLFileName names the export that a refresh has started at a Bulk Data server, until it has deleted it.
+	RefreshStatusURLFileName = "refresh-status-url"
 	// RefreshExportDirectoryName holds a downloaded export during its import.
 	RefreshExportDirectoryName = "refresh-export"
 	// RestoredFileName is an empty file that exists from `site restore` until the site has compared the disk with the store.

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -31,14 +34,11 @@ func HashCourses(courses []cohort.Course) (sum uint64) {
 }
 
 // HashFiles identifies the export in a file or directory however it is read. It returns 0 if that has no regular file or is unreadable.
+// It omits the manifest of a bulk export, whose time differs between two exports of the same resources.
 func HashFiles(path string) (sum uint64) {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return 0
-	}
-	err = filepath.WalkDir(path, func(name string, _ fs.DirEntry, err error) error {
-		if info, statErr := os.Stat(name); err != nil || statErr != nil || !info.Mode().IsRegular() {
-			return err
+	addFile := func(name string) error {
+		if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
+			return nil //nolint:nilerr // A dangling link has no content.
 		}
 		file, err := os.Open(name)
 		if err != nil {
@@ -49,7 +49,16 @@ func HashFiles(path string) (sum uint64) {
 		_, err = io.Copy(digest, file)
 		sum += digest.Sum64()
 		return err
-	})
+	}
+	err := addFile(path)
+	if info, statErr := os.Stat(path); statErr == nil && info.IsDir() {
+		err = importer.WalkExport(path, func(name string, entry fs.DirEntry) error {
+			if entry.Name() == mcode.ManifestFileName || strings.HasPrefix(entry.Name(), ".") {
+				return nil
+			}
+			return addFile(filepath.Join(path, name))
+		})
+	}
 	if err != nil {
 		return 0
 	}
@@ -71,7 +80,11 @@ func (c *Comparison) ResolveImportTime(dates []ContentDate, previousTime, now in
 	} else {
 		importedAt = previousTime
 	}
-	nextDates = slices.Clone(dates)
+	// A later time than now is from a clock that was ahead.
+	importedAt, nextDates = min(importedAt, now), slices.Clone(dates)
+	for index := range nextDates {
+		nextDates[index].ImportedAt = min(nextDates[index].ImportedAt, now)
+	}
 	for _, hash := range hashes {
 		if !slices.ContainsFunc(dates, func(date ContentDate) bool { return date.ContentHash == hash }) {
 			nextDates = append(nextDates, ContentDate{hash, importedAt})

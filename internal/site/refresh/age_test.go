@@ -23,3 +23,19 @@ func TestSameFilesKeepTheirDateHoweverTheyAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestAndSnapshotsAreNoContent(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(directory+"/.snapshot", 0o700))
+	var hashes []uint64
+	for _, name := range []string{"a.ndjson", "manifest.json", ".snapshot/a.ndjson", "b.ndjson"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(name), 0o600))
+		hashes = append(hashes, HashFiles(directory))
+	}
+	require.Equal(t, hashes[0] == hashes[2] && hashes[2] != hashes[3], true)
+}
+
+func TestDateOfAClockThatWasAheadIsNotKept(t *testing.T) {
+	importedAt, dates, _ := (&Comparison{contentHash: 1}).ResolveImportTime([]ContentDate{{1, 900}}, 900, 100)
+	require.Equal(t, [2]int64{importedAt, dates[0].ImportedAt}, [2]int64{100, 100})
+}

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/node"
@@ -23,8 +25,9 @@ import (
 )
 
 var (
-	errSource = errors.New("the source delivered no complete export")
-	errBackup = errors.New("the export was imported, but the backup failed")
+	errSource  = errors.New("the source delivered no complete export")
+	errRefused = errors.New("the export is refused")
+	errBackup  = errors.New("the export was imported, but the backup failed")
 )
 
 // Report is the result of RefreshSite.
@@ -46,6 +49,7 @@ type refreshJob struct {
 
 // RefreshSite imports the export that the config.Refresh file at settingsPath describes, and then backs up the site.
 // It sets the path, format and mapping of options. The report is never nil. A dry run only extends the mapping file.
+// Any other run is assumed to be logged, so its report and error name no patient and quote nothing from the export.
 func RefreshSite(ctx context.Context, cfg *config.Site, settingsPath string, configured *definition.Definition, options versions.ImportOptions) (*Report, error) {
 	job := &refreshJob{cfg: cfg, configured: configured, options: options}
 	report := &job.report
@@ -62,7 +66,7 @@ func RefreshSite(ctx context.Context, cfg *config.Site, settingsPath string, con
 	if err := datadir.WriteStateFile(getStatePath(cfg), state{previous.getLastRefresh(), report.StartedAt}); err != nil {
 		return report, report.setResult(err)
 	}
-	err = report.setResult(job.runSteps(ctx, settingsPath))
+	err = report.redactDetails(report.setResult(job.runSteps(ctx, settingsPath)))
 	return report, errors.Join(err, datadir.WriteStateFile(getStatePath(cfg), state{Last: report.RefreshRecord}))
 }
 
@@ -76,7 +80,7 @@ func (r *Report) setResult(err error) error {
 		r.Result = control.RefreshSourceFailed
 	case errors.Is(err, errBackup):
 		r.Result = control.RefreshBackupFailed
-	case versions.IsRefusal(err):
+	case versions.IsRefusal(err), errors.Is(err, errRefused):
 		r.Result = control.RefreshRefused
 	default:
 		r.Result = control.RefreshFailed
@@ -113,12 +117,16 @@ func (j *refreshJob) importExport(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	source, err := fetchExport(ctx, j.settings, directory)
-	if err != nil {
+	source, err := fetchExport(ctx, j.settings, directory, filepath.Join(j.cfg.DataDir, datadir.RefreshStatusURLFileName))
+	if _, isPartialRequest := errors.AsType[*mcode.IncompleteError](err); isPartialRequest {
+		return fmt.Errorf("%w: fhir.export_url: %w", errRefused, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errSource, err)
 	}
 	options.Path, options.Reader.Format, options.IsUnattended = source.path, j.settings.Format, true
+	isRead := false
 	options.OnExportRead = func(result *importer.Result, active *definition.Definition) error {
+		isRead = true
 		if err := source.checkUnmodified(); err != nil {
 			return fmt.Errorf("%w: %w", errSource, err)
 		}
@@ -126,9 +134,17 @@ func (j *refreshJob) importExport(ctx context.Context) (err error) {
 		entries := slices.DeleteFunc(slices.Clone(result.ReviewEntries), func(entry review.Entry) bool { return entry.Table == "columns" })
 		j.report.ReviewItemCount = len(entries)
 		_, err := mapping.UpdateReviewFile(j.settings.MappingFile, entries, active)
+		if cutoffErr := result.CheckCutoff(); err == nil && cutoffErr != nil {
+			return fmt.Errorf("%w: %w", errRefused, cutoffErr)
+		}
 		return err
 	}
 	j.report.Import, err = versions.Import(ctx, j.cfg, j.configured, options)
+	if !isRead { // A file that is rewritten can look invalid.
+		if sourceErr := source.checkUnmodified(); sourceErr != nil {
+			return fmt.Errorf("%w: %w", errSource, sourceErr)
+		}
+	}
 	return err
 }
 
@@ -136,7 +152,9 @@ func (j *refreshJob) importExport(ctx context.Context) (err error) {
 // Without its mapping an export is read differently, and can change too few patients for the import's checks.
 func (j *refreshJob) selectMappingFile() (string, error) {
 	path := j.settings.MappingFile
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(path)
+	isAbsent := errors.Is(err, fs.ErrNotExist)
+	if !isAbsent && !mapping.IsUnansweredReviewFile(path) {
 		return path, nil
 	}
 	store, err := versions.NewStore(j.cfg, nil)
@@ -144,9 +162,14 @@ func (j *refreshJob) selectMappingFile() (string, error) {
 		return "", err
 	}
 	head, _ := store.ReadHead() // versions.Import reports a damaged head.
-	if head.MappingFile != "" {
-		return "", fmt.Errorf("the last import used the mapping %s, but mapping_file %s does not exist. Copy that mapping there, or set mapping_file in %s; "+
-			"to import without a mapping, create the file with the line `version = %d`", head.MappingFile, path, config.RefreshFileName, mapping.FormatVersion)
+	// A refresh creates the file also on a disk that is about to be restored, or before `site import` is given another mapping.
+	isReplaced := head.HasMappingEntries || filepath.Base(head.MappingFile) != filepath.Base(path)
+	if head.MappingFile != "" && (isAbsent || isReplaced) {
+		return "", fmt.Errorf("the last import used the mapping %s, but mapping_file %s does not exist or has only unanswered review items. Copy that mapping there, or set mapping_file in %s; "+
+			"to import without a mapping, write only the line `version = %d` into the file", head.MappingFile, path, config.RefreshFileName, mapping.FormatVersion)
 	}
-	return "", nil
+	if isAbsent {
+		return "", nil
+	}
+	return path, nil
 }

@@ -1,6 +1,7 @@
 package unattended
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/ingest/bulkdata/bulkdatatest"
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -145,14 +148,97 @@ func TestRotationKeepsABackupThatIsNewerThanTheDisk(t *testing.T) {
 
 func TestFileIsReadOnlyAfterItsLastWrite(t *testing.T) {
 	path := newStoppedSite(t).writeFile("cases.csv", "")
-	synctest.Test(t, func(t *testing.T) {
-		touchFile := func() { require.NoError(t, os.Chtimes(path, time.Time{}, time.Now())) }
-		startedAt := time.Now()
-		touchFile()
-		time.AfterFunc(minFileAge/2, touchFile)
-		source := require.Value(waitUntilUnmodified(t.Context(), path))
-		require.Equal(t, time.Since(startedAt), minFileAge*3/2)
-		touchFile()
-		require.ErrorContains(t, source.checkUnmodified(), "modified while it was read")
-	})
+	for _, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			touchFile := func() { require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(clockOffset))) }
+			startedAt := time.Now()
+			touchFile()
+			time.AfterFunc(time.Minute/2, touchFile)
+			source := require.Value(waitUntilUnmodified(t.Context(), filepath.Dir(path), time.Minute))
+			require.Equal(t, time.Since(startedAt), 2*time.Minute)
+			touchFile()
+			require.ErrorContains(t, source.checkUnmodified(), "modified while it was read")
+		})
+	}
+}
+
+func TestFileThatIsRewrittenDuringTheImportFailsTheSource(t *testing.T) {
+	site, options := newStoppedSite(t), versions.ImportOptions{}
+	options.OnStage = func(string) { site.writeFile("cases.csv", "") }
+	site.requireResult("backup_dir = 'b'\nfile = 'cases.csv'\nsettle_time = '1ms'", options, control.RefreshSourceFailed, "modified while it was read")
+}
+
+func TestUnansweredReviewFileDoesNotReplaceALostMapping(t *testing.T) {
+	site, defaults := newStoppedSite(t), versions.ImportOptions{}
+	site.writeCases(40, "p40,LUAD,IV,1,platinum,shrunk,\n")
+	for range 3 {
+		site.requireResult(commandSettings, defaults, control.RefreshSucceeded, "")
+	}
+	unanswered := string(require.Value(os.ReadFile(site.directory + "/mapping.toml")))
+	site.writeFile("mapping.toml", strings.Replace(unanswered, `= ""`, `= "PR"`, 1))
+	site.requireResult(commandSettings, defaults, control.RefreshSucceeded, "")
+	site.writeFile("mapping.toml", unanswered)
+	site.requireResult(commandSettings, defaults, control.RefreshFailed, "only unanswered review items")
+	site.writeFile("mapping.toml", "version = 1\n")
+	site.requireResult(commandSettings, defaults, control.RefreshSucceeded, "")
+}
+
+func TestOutdatedCutoffRefusesARefresh(t *testing.T) {
+	site, text := newStoppedSite(t), "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers,start_date,last_contact_date\n"
+	for index := range 40 {
+		text += fmt.Sprintf("p%d,LUAD,IV,1,platinum,PR,,2020-01-01,2022-01-20\n", index)
+	}
+	site.writeFile("cases.csv", text)
+	site.writeFile("mapping.toml", "version = 1\ndates.cutoff = 2021-11-30\n")
+	site.requireResult(commandSettings, versions.ImportOptions{}, control.RefreshRefused, "40 of 40 courses have a start, contact or death over 31 days later")
+	site.writeFile("mapping.toml", "version = 1\ndates.cutoff = 2021-12-31\n")
+	site.requireResult(commandSettings, versions.ImportOptions{}, control.RefreshSucceeded, "")
+}
+
+// formatChart returns the resources of a patient with one course of drug, as NDJSON.
+func formatChart(patientID, drug string) (text string) {
+	for _, resource := range []fhir.Object{fhir.NewCancer("lung", "Lung adenocarcinoma"), fhir.NewAdministration("2020-01-10", drug), fhir.NewDiseaseStatus("2020-04-01", "PR")} {
+		text += string(resource.With("id", patientID).With("subject", fhir.Object{"reference": "Patient/" + patientID}).Encode()) + "\n"
+	}
+	return text
+}
+
+func TestOnlyADryRunNamesPatientsOrQuotesTheExport(t *testing.T) {
+	for name, test := range map[string]struct {
+		content  string
+		expected control.RefreshResult
+	}{
+		"remarks":         {formatChart("a", "cisplatin") + formatChart("secret", "adjuvant cisplatin"), control.RefreshSucceeded},
+		"no usable":       {formatChart("secret", "adjuvant cisplatin"), control.RefreshRefused},
+		"unresolved term": {formatChart("a", "secretinib"), control.RefreshRefused},
+		"invalid file":    {"{", control.RefreshRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site := newStoppedSite(t)
+			require.NoError(t, os.Mkdir(site.directory+"/export", 0o700))
+			site.writeFile("export/Jo secret.ndjson", test.content)
+			path := site.writeFile(config.RefreshFileName, "version = 1\nbackup_dir = 'b'\nfile = 'export'\nsettle_time = '1ms'")
+			for _, isDryRun := range []bool{true, false} {
+				report, err := RefreshSite(t.Context(), site.cfg, path, definition.DefaultDefinition(), versions.ImportOptions{IsDryRun: isDryRun})
+				output := fmt.Sprint(string(require.Value(json.Marshal(report))), err, ReadLastRefresh(site.cfg))
+				if report.Result != test.expected || strings.Contains(output, "secret") != isDryRun {
+					t.Errorf("with IsDryRun %t got %s, expected %s", isDryRun, output, test.expected)
+				}
+			}
+		})
+	}
+}
+
+func TestBulkExportIsImportedAsTheServerListsIt(t *testing.T) {
+	site, server := newStoppedSite(t), bulkdatatest.NewServer(t)
+	server.SetExport(bulkdatatest.Export{HasNoCounts: true, Files: []bulkdatatest.File{{Content: formatChart("a", "cisplatin")}, {Type: "Specimen"}}})
+	for query, expectedError := range map[string]string{"": "", "?_since=2020": "_since"} {
+		settings := fmt.Sprintf("backup_dir = 'b'\n[fhir]\nexport_url = %q\ntoken_url = %q\nclient_id = %q\nkey_file = %q\nca_file = %q",
+			server.Config.ExportURL+query, server.Config.TokenURL, server.Config.ClientID, server.Config.KeyFile, server.Config.CAFile)
+		expected := control.RefreshSucceeded
+		if expectedError != "" {
+			expected = control.RefreshRefused
+		}
+		site.requireResult(settings, versions.ImportOptions{}, expected, expectedError)
+	}
 }

@@ -26,5 +26,6 @@ func IsRefreshDue(siteName string, last control.RefreshRecord, now time.Time) bo
 		scheduledAt = scheduledAt.AddDate(0, -1, 0)
 	}
 	isTransientFailure := last.Result == control.RefreshFailed || last.Result == control.RefreshSourceFailed
-	return last.StartedAt.Before(scheduledAt) || isTransientFailure && now.Sub(last.StartedAt) >= retryDelay
+	wasClockAhead := last.StartedAt.After(now.Add(retryDelay))
+	return wasClockAhead || last.StartedAt.Before(scheduledAt) || isTransientFailure && now.Sub(last.StartedAt) >= retryDelay
 }

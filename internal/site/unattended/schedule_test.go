@@ -35,3 +35,10 @@ func TestRefreshIsDueMonthlyAndAfterATransientFailure(t *testing.T) {
 		require.Equal(t, times[1].Sub(times[0]), 6*time.Hour)
 	}
 }
+
+func TestRefreshIsDueAfterOneWithTheClockAhead(t *testing.T) {
+	now := time.Date(2027, 1, 20, 0, 0, 0, 0, time.UTC)
+	for offset, expected := range map[time.Duration]bool{time.Minute: false, 365 * 24 * time.Hour: true} {
+		require.Equal(t, IsRefreshDue("a", control.RefreshRecord{StartedAt: now.Add(offset), Result: control.RefreshSucceeded}, now), expected)
+	}
+}

@@ -14,35 +14,36 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tolvera.example/oncopool/internal/ingest/bulkdata"
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/platform/config"
 )
 
-const (
-	// minFileAge is how long a file must be unmodified before its writer is assumed to have finished.
-	minFileAge = time.Minute
-	// outputCloseTimeout is how long the children of a command may keep its output open after it has exited.
-	outputCloseTimeout = 10 * time.Second
-)
+// outputCloseTimeout is how long the children of a command may keep its output open after it has exited.
+const outputCloseTimeout = 10 * time.Second
 
 // export is a file or directory that the importer can read.
 type export struct {
 	path string
-	// modifiedAt is set if another program owns path, and can rewrite it during the import.
-	modifiedAt time.Time
+	// fingerprint is the result of computeFingerprint if another program owns path, and can rewrite it during the import.
+	fingerprint uint64
 }
 
-// fetchExport writes only to outputDirectory, which exists and is empty.
-func fetchExport(ctx context.Context, settings *config.Refresh, outputDirectory string) (export, error) {
+// fetchExport writes only to outputDirectory, which exists and is empty, and to the statePath of bulkdata.Download.
+func fetchExport(ctx context.Context, settings *config.Refresh, outputDirectory, statePath string) (export, error) {
 	timeout := time.Duration(settings.Timeout)
+	if settings.File != "" { // Even a finished file takes this long.
+		timeout += time.Duration(settings.SettleTime)
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the source exceeded the timeout of %s", timeout))
 	defer cancel()
 	switch {
 	case settings.FHIR != nil:
-		return export{path: outputDirectory}, bulkdata.Download(ctx, settings.FHIR, outputDirectory, importer.MaxExportSize)
+		return export{path: outputDirectory}, bulkdata.Download(ctx, settings.FHIR, outputDirectory, statePath, importer.MaxExportSize)
 	case settings.File != "":
-		return waitUntilUnmodified(ctx, settings.File)
+		return waitUntilUnmodified(ctx, settings.File, time.Duration(settings.SettleTime))
 	}
 	path := filepath.Join(outputDirectory, "output.csv")
 	if strings.EqualFold(settings.Format, importer.FormatFHIR) {
@@ -86,19 +87,19 @@ func (w *limitedWriter) Write(data []byte) (byteCount int, _ error) {
 	return byteCount, w.err
 }
 
-func waitUntilUnmodified(ctx context.Context, path string) (export, error) {
+// waitUntilUnmodified observes path for the whole settleTime. A file's age says nothing, because a file server has its own clock.
+func waitUntilUnmodified(ctx context.Context, path string, settleTime time.Duration) (export, error) {
 	for {
-		modifiedAt, err := readModificationTime(path)
+		fingerprint, err := computeFingerprint(path)
 		if err != nil {
 			return export{}, err
 		}
-		age := max(time.Since(modifiedAt), 0) // The clock of a file server can be ahead.
 		select {
-		case <-time.After(minFileAge - age):
+		case <-time.After(settleTime):
 		case <-ctx.Done():
-			return export{}, fmt.Errorf("wait until %s is unmodified for %s: %w", path, minFileAge, context.Cause(ctx))
+			return export{}, fmt.Errorf("wait until %s is unmodified for %s: %w", path, settleTime, context.Cause(ctx))
 		}
-		source := export{path, modifiedAt}
+		source := export{path, fingerprint}
 		if source.checkUnmodified() == nil {
 			return source, nil
 		}
@@ -106,27 +107,36 @@ func waitUntilUnmodified(ctx context.Context, path string) (export, error) {
 }
 
 func (e export) checkUnmodified() error {
-	if e.modifiedAt.IsZero() {
+	if e.fingerprint == 0 {
 		return nil
 	}
-	modifiedAt, err := readModificationTime(e.path)
-	if err == nil && !modifiedAt.Equal(e.modifiedAt) {
+	fingerprint, err := computeFingerprint(e.path)
+	if err == nil && fingerprint != e.fingerprint {
 		return fmt.Errorf("%s was modified while it was read", e.path)
 	}
 	return err
 }
 
-// readModificationTime returns the latest modification time of root and the entries below it.
-func readModificationTime(root string) (latest time.Time, err error) {
-	root, err = filepath.EvalSymlinks(root)
+// computeFingerprint hashes the name, size and modification time of root, or of each file below it. The result is not 0.
+func computeFingerprint(root string) (uint64, error) {
+	info, err := os.Stat(root)
 	if err != nil {
-		return latest, err
+		return 0, err
 	}
-	err = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.ModTime().After(latest) {
-			latest = info.ModTime()
+	digest := xxhash.New()
+	addFile := func(name string, info fs.FileInfo) {
+		fmt.Fprintln(digest, name, info.Size(), info.ModTime().UnixNano())
+	}
+	if !info.IsDir() {
+		addFile(root, info)
+		return digest.Sum64() | 1, nil
+	}
+	err = importer.WalkExport(root, func(name string, _ fs.DirEntry) error {
+		// A writer can rename its temporary file during the walk, and the importer reports a file that it cannot open.
+		if info, err := os.Stat(filepath.Join(root, name)); err == nil && !info.IsDir() {
+			addFile(name, info)
 		}
-		return err
+		return nil
 	})
-	return latest, err
+	return digest.Sum64() | 1, err
 }

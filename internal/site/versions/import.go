@@ -275,7 +275,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	options.OnStage("writing the version")
 	head.PairedNumber, head.RebuildLog, head.EarlierRebuildLogs = 0, RebuildLog{}, nil
-	head.MappingFile = options.Reader.MappingFile
+	head.MappingFile, head.HasMappingEntries = options.Reader.MappingFile, export.HasMappingEntries
 	head.Imports = append(head.Imports, ImportRecord{
 		version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost, networkVersion, true,
 	})

@@ -55,6 +55,8 @@ type Head struct {
 	ColumnUsage importer.ColumnUsage `cbor:",omitzero"`
 	// MappingFile is the path that the last import was given. It is empty if that had no mapping, or was made by an earlier release.
 	MappingFile string `cbor:",omitempty"`
+	// HasMappingEntries is that of the last import's importer.Result. It is false if an earlier release made that import.
+	HasMappingEntries bool `cbor:",omitempty"`
 }
 
 // CheckPruning fails if the published version may have sent a packet that a later one in the lineage has forgotten.

@@ -40,6 +40,8 @@ type Export struct {
 	HasPublicFiles bool
 	// HasShortTokens makes each token valid for one request, and states a lifetime of 1 s.
 	HasShortTokens bool
+	// HasNoCounts omits the optional count of each file.
+	HasNoCounts bool
 	// Intercept, if set, sees every request first, and reports whether it has responded.
 	Intercept func(http.ResponseWriter, *http.Request) bool
 }
@@ -161,9 +163,11 @@ func (s *Server) serveStatus(response http.ResponseWriter, request *http.Request
 		listName = "error"
 	}
 	page := map[string]any{"transactionTime": "2026-01-01T00:00:00Z", "requiresAccessToken": !s.export.HasPublicFiles}
-	page[listName] = []map[string]any{{
-		"type": file.Type, "url": fmt.Sprintf("https://%s/files/%d", request.Host, index), "count": strings.Count(file.Content, "\n"),
-	}}
+	entry := map[string]any{"type": file.Type, "url": fmt.Sprintf("https://%s/files/%d", request.Host, index)}
+	if !s.export.HasNoCounts {
+		entry["count"] = strings.Count(file.Content, "\n")
+	}
+	page[listName] = []map[string]any{entry}
 	if index+1 < len(s.export.Files) {
 		page["link"] = []map[string]string{{"relation": "next", "url": fmt.Sprintf("https://%s/status/%d", request.Host, index+1)}}
 	}

@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
+	visit := fhir.Object{"resourceType": "Encounter", "subject": firstDose["subject"], "status": "finished", "period": fhir.Object{"start": "2021-06-01"}}
+	request := fhir.Object{"reference": "MedicationRequest/order"}
+	order, dose := fhir.NewOrder("2020-05-01", "docetaxel").With("status", "stopped"), fhir.NewAdministration("2020-05-02", "docetaxel")
+	omitted := dose.With("status", "not-done")
+	prescription := fhir.NewOrder("2020-05-01", "erlotinib")
+	progression := fhir.NewDiseaseStatus("2020-04-01", "Progressive disease")
+	const alone, followed = "LUAD /1 cisplatin ?SS []", "LUAD /1 cisplatin ?FS [];LUAD /2 "
+	for name, test := range map[string]struct {
+		resources []fhir.Object
+		expected  string
+	}{
+		"dose not done":             {[]fhir.Object{order, omitted.With("request", request)}, alone},
+		"dose not done, no request": {[]fhir.Object{order, omitted}, alone},
+		"dose of zero":              {[]fhir.Object{order, dose.With("dosage", fhir.Object{"dose": fhir.Object{"value": 0}})}, alone},
+		"never taken":               {[]fhir.Object{order, dose.With("resourceType", "MedicationStatement").With("status", "not-taken")}, alone},
+		"delayed dose":              {[]fhir.Object{order, omitted.With("request", request), fhir.NewAdministration("2020-05-09", "docetaxel")}, followed + "docetaxel ?SS []"},
+		"ward omits a home drug":    {[]fhir.Object{prescription, fhir.NewAdministration("2020-05-09", "erlotinib").With("status", "not-done")}, followed + "erlotinib ?SS []"},
+		"reason of the order": {[]fhir.Object{
+			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")), dose.With("request", request),
+		}, alone},
+		"stop after the last dose": {[]fhir.Object{
+			fhir.NewOrder("2020-01-09", "cisplatin").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response,
+			fhir.NewAdministration("2020-03-10", "cisplatin"), fhir.NewAdministration("2020-05-10", "cisplatin"),
+		}, "LUAD /1 cisplatin SSS []"},
+		"corrected to progression": {[]fhir.Object{response.With("status", "preliminary"), progression.With("status", "corrected")}, "LUAD /1 cisplatin FSS []"},
+		"corrected to response":    {[]fhir.Object{response.With("status", "amended"), progression.With("id", "1")}, "LUAD /1 cisplatin SSS []"},
+		"contradictory scans":      {[]fhir.Object{response, progression}, alone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := readResources(t, append(test.resources, firstDose, visit)...)
+			requireRegimens(t, result, err, strings.Split(test.expected, ";")...)
+		})
+	}
+}
+
+func TestPerformanceScaleCountsOrIsAReviewItem(t *testing.T) {
+	newScore := func(code, name string, score any) fhir.Object {
+		return fhir.NewObservation(code, "2020-01-08", "", "").With("code", fhir.NewConcept(code, name)).With("valueCodeableConcept", nil).With("valueInteger", score)
+	}
+	karnofsky, grade := newScore("89243-0", "", 60), newScore("422894000", "", 0)
+	delete(grade, "valueInteger")
+	for _, test := range []struct {
+		scores                    []fhir.Object
+		mappingText, expectedECOG string
+		expectedItemCount         int
+	}{
+		{[]fhir.Object{karnofsky}, "", "", 1},
+		{[]fhir.Object{karnofsky}, "ecog = {'Karnofsky 60' = '2'}", profile.ECOGHigh, 0},
+		{[]fhir.Object{karnofsky, newScore("local", "ECOG performance status", 1)}, "", profile.ECOGLow, 1},
+		{[]fhir.Object{grade}, "", profile.ECOGHigh, 0},
+		{[]fhir.Object{newScore("local", "ECOG trial arm", 1)}, "", "", 0},
+	} {
+		bundle := fhir.NewBundle(append(test.scores, lungCancer, firstDose, response)...)
+		result := require.Value(readFiles(t, map[string]string{"a.json": string(bundle.Encode())}, "", test.mappingText))
+		require.Equal(t, fmt.Sprint(result.Courses[0].ECOG, len(result.ReviewEntries)), fmt.Sprint(test.expectedECOG, test.expectedItemCount))
+	}
+}
+
+func TestRowIsReadWithThePatientsOtherRows(t *testing.T) {
+	const header = "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers,start_day,end_day,death_day,last_contact_day\n"
+	for name, test := range map[string]struct{ rows, expected string }{
+		"last contact of a line":  {"a,LUAD,,1,cisplatin,PR,,0,80,,110\na,LUAD,,2,docetaxel,PD,,120,,,700", "LUAD /1 cisplatin SFS [];LUAD /2 docetaxel FSS []"},
+		"same stated line":        {"a,LUAD,,1,cisplatin,PR,,0,80,,700\na,LUAD,,1,nivolumab,PR,,110,,,700", "LUAD /1 cisplatin SSS [];LUAD /1 nivolumab SSS []"},
+		"same line after PD":      {"a,LUAD,,1,cisplatin,PD,,0,80,,700\na,LUAD,,1,nivolumab,PR,,110,,,700", "LUAD /1 cisplatin FFS [];LUAD /1 nivolumab SSS []"},
+		"recoded histology":       {"a,LUAD,,1,cisplatin,PD,,0,80,,700\na,SCLC,,2,docetaxel,PD,,120,,,700", "LUAD /1 cisplatin FFS [];SCLC /2 docetaxel FSS []"},
+		"cancer of another organ": {"a,LUAD,,1,cisplatin,PD,,0,80,,700\na,PRAD,,2,docetaxel,PD,,120,,,700", "LUAD /1 cisplatin FSS [];PRAD /2 docetaxel FSS []"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := readFiles(t, map[string]string{"a.csv": header + test.rows}, "a.csv", "")
+			requireRegimens(t, result, err, strings.Split(test.expected, ";")...)
+		})
+	}
+}
+
+func TestEarlyStageOfASampleHoldsOnlyForTheFirstRegimen(t *testing.T) {
+	result := require.Value(readFiles(t, map[string]string{
+		"data_clinical_patient.txt":   "PATIENT_ID\tOS_STATUS\tOS_MONTHS\na\t0:LIVING\t30\n",
+		"data_clinical_sample.txt":    "PATIENT_ID\tSAMPLE_ID\tONCOTREE_CODE\tSTAGE\na\ta1\tLUAD\tII\n",
+		"data_timeline_treatment.txt": "PATIENT_ID\tSTART_DATE\tSTOP_DATE\tAGENT\na\t0\t80\tcisplatin\na\t500\t600\tdocetaxel\n",
+	}, "", ""))
+	require.Equal(t, result.Courses[0].Stage+"/"+result.Courses[1].Stage, "II/")
+}
+
+func TestRefusalNamesATermThatCountsTowardItsLimit(t *testing.T) {
+	text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n"
+	for index := range 40 {
+		text += fmt.Sprintf("p%d,C34.11,IV,1,carboplatin%s,PR,\n", index, strings.Repeat("+XY-123", min(index/10, 1)))
+	}
+	requireError(t, getRefusal(readFiles(t, map[string]string{"a.csv": text}, "a.csv", "")), "XY-123")
+}
