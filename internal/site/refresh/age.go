@@ -38,7 +38,7 @@ func HashCourses(courses []cohort.Course) (sum uint64) {
 func HashFiles(path string) (sum uint64) {
 	addFile := func(name string) error {
 		if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
-			return nil //nolint:nilerr // A dangling link has no content.
+			return nil // A dangling link has no content.
 		}
 		file, err := os.Open(name)
 		if err != nil {
