@@ -48,9 +48,10 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 	return &resolved
 }
 
-// awaitCopy lets a heard site that will not send the rest of its evidence stand for the outstanding request to its duplicate, which may.
+// awaitCopy lets a site that has replied, and sends the rest of its evidence at most from its reserve, stand for the outstanding request to its duplicate.
 func awaitCopy(counted, duplicate *evidence.SiteResult) {
-	if account := counted.GetAccount(); counted.IsHeard() && account.UnsentBound > 0 && account.Recovery == evidence.RecoveryNone {
+	account := counted.GetAccount()
+	if counted.State != evidence.Missing && account.UnsentBound > 0 && account.Recovery < evidence.RecoveryByRetry && counted.Retry < evidence.RetryIfDecisive {
 		counted.CanReply, counted.IsRequestShed = duplicate.CanReply, duplicate.GetAccount().Recovery == evidence.RecoveryByRetry
 	}
 }

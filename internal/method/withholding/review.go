@@ -107,7 +107,7 @@ func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
 func Review(sites []evidence.SiteResult, needsAll bool) Revision {
 	r := reviewer{sites: sites}
 	for index := range sites {
-		if site := &sites[index]; site.IsWithheld() || site.Retry != evidence.RetryNever && site.GetAccount().Recovery == evidence.RecoveryByRequest {
+		if site := &sites[index]; site.IsWithheld() || site.Retry != evidence.RetryNever {
 			r.openIndexes = append(r.openIndexes, index)
 		}
 	}

@@ -21,18 +21,33 @@ type budgetGather struct {
 	sites []budgetSite
 	// record is nil if the entry gives 503.
 	record *answer.Record
-	// reasons holds evidence.ReasonNone for a prompt site. A late or shed one replies in the end if the entry waits for it.
-	reasons      []evidence.Reason
-	requestCount int
+	// conditions follows sites. hasSentPacket holds the indexes of those that have.
+	conditions    []siteCondition
+	hasSentPacket map[int]bool
+	requestCount  int
 }
 
-func (n *budgetNetwork) startGather(reasons []evidence.Reason) *budgetGather {
+// siteCondition says when a site replies.
+type siteCondition int
+
+const (
+	conditionPrompt siteCondition = iota
+	// A late site replies if the entry waits for it, and a shed one if the entry would otherwise give 503.
+	conditionLate
+	conditionShed
+	conditionSilent
+	conditionOffline
+)
+
+var missingReasons = [...]evidence.Reason{evidence.ReasonLate, evidence.ReasonLate, evidence.ReasonShed, evidence.ReasonLate, evidence.ReasonOffline}
+
+func (n *budgetNetwork) startGather(conditions []siteCondition) *budgetGather {
 	inputs := n.inputs
 	inputs.Sites = make([]evidence.SiteResult, len(n.sites))
 	for index := range inputs.Sites {
 		inputs.Sites[index].Name = fmt.Sprintf("site-%03d", index)
 	}
-	g := &budgetGather{sites: slices.Clone(n.sites), reasons: reasons, Gather: gather.New(&inputs, func(index int) int32 {
+	g := &budgetGather{sites: slices.Clone(n.sites), conditions: conditions, hasSentPacket: map[int]bool{}, Gather: gather.New(&inputs, func(index int) int32 {
 		return computeBound(&n.sites[index].getCompleteReply().Packet)
 	})}
 	g.DuplicatesBySite, g.AreExactCopies = n.duplicatesBySite, func(int, int) bool { return true }
@@ -65,28 +80,31 @@ func (n *budgetNetwork) drawDemand(random *rand.Rand) withholding.Demand {
 	return demand
 }
 
-// run applies the closing rule as an entry does. The slow sites reply one at a time, in random order, for as long as it waits.
+// run applies the closing rule as an entry does. The slow sites reply one at a time, in random order, for as long as it needs them.
 func (g *budgetGather) run(demand withholding.Demand, random *rand.Rand) {
 	demands := slices.Repeat([]withholding.Demand{demand}, len(g.sites))
-	var slowIndexes []int
-	mergeReply := func(index int) {
+	var queues [conditionOffline + 1][]int
+	mergeNextReply := func(condition siteCondition) {
+		index := queues[condition][0]
 		reply := g.sites[index].answerRequest(demands[index])
 		demands[index].SetRetry(reply)
+		g.hasSentPacket[index] = g.hasSentPacket[index] || reply.State == evidence.Included
 		g.Merge(index, reply)
+		queues[condition] = queues[condition][1:]
 	}
 	sendRequests := func(indexes []int) {
 		for _, index := range indexes {
-			switch g.SetMissing(index, max(g.reasons[index], evidence.ReasonOffline)); g.reasons[index] {
-			case evidence.ReasonNone:
-				mergeReply(index)
-			case evidence.ReasonLate, evidence.ReasonShed:
-				slowIndexes = slices.Insert(slowIndexes, random.IntN(len(slowIndexes)+1), index)
-			}
+			condition := g.conditions[index]
+			g.SetMissing(index, missingReasons[condition])
+			queues[condition] = slices.Insert(queues[condition], random.IntN(len(queues[condition])+1), index)
+		}
+		for len(queues[conditionPrompt]) > 0 {
+			mergeNextReply(conditionPrompt)
 		}
 	}
 	sendRequests(random.Perm(len(g.sites)))
 	for {
-		decision, closedBy := g.TryClose(false)
+		decision, closedBy := g.TryClose(len(queues[conditionLate]) == 0)
 		switch indexes, nextDemand := g.ReviseWithheld(); {
 		case len(indexes) > 0:
 			nextDemand.Sections, g.requestCount = demand.Sections, g.requestCount+1
@@ -94,14 +112,15 @@ func (g *budgetGather) run(demand withholding.Demand, random *rand.Rand) {
 				demands[index] = nextDemand
 			}
 			sendRequests(indexes)
-		case closedBy != "" && !decision.ShedCouldChangeResult:
+		case closedBy == "":
+			mergeNextReply(conditionLate)
+		case !decision.ShedCouldChangeResult:
 			g.record = g.NewRecord(closedBy)
 			return
-		case len(slowIndexes) == 0:
+		case len(queues[conditionShed]) == 0:
 			return
 		default:
-			mergeReply(slowIndexes[0])
-			slowIndexes = slowIndexes[1:]
+			mergeNextReply(conditionShed)
 		}
 	}
 }
@@ -140,6 +159,7 @@ func (v *unsentVerdict) checkAccounts(n *budgetNetwork, g *budgetGather, complet
 		for _, other := range n.duplicatesBySite[index] {
 			v.requireThat(site.State != evidence.Included || sites[other].State != evidence.Included, "duplicates count once")
 		}
+		v.requireThat(!g.hasSentPacket[index] || site.State == evidence.Included || site.Reason == evidence.ReasonDuplicate, "no packet is discarded")
 		isBounded := site.Reason == evidence.ReasonDuplicate || !held.isHolder() || site.GetMaxPatientCount() >= held.current.PatientCount
 		v.requireThat(isBounded, "no bound is too low")
 		// The review takes each unpaid packet to have the fewest patients that its bound allows, which is at least 5/8 of them.
@@ -159,16 +179,18 @@ func (n *budgetNetwork) canEverySitePay() bool {
 }
 
 func (n *budgetNetwork) judgeGather(complete *answer.Record, random *rand.Rand) (v unsentVerdict) {
-	reasons, promptReasons := make([]evidence.Reason, len(n.sites)), make([]evidence.Reason, len(n.sites))
+	conditions, promptConditions := make([]siteCondition, len(n.sites)), make([]siteCondition, len(n.sites))
 	slowShare, offlineShare := []float64{0, 0.03, 0.3}[random.IntN(3)], 0.04*float64(random.IntN(2))
-	for index := range reasons {
-		if random.Float64() < offlineShare {
-			reasons[index], promptReasons[index] = evidence.ReasonOffline, evidence.ReasonOffline
-		} else if random.Float64() < slowShare {
-			reasons[index] = []evidence.Reason{evidence.ReasonLate, evidence.ReasonShed}[random.IntN(2)]
+	for index := range conditions {
+		// Duplicates are few, so their conditions are drawn more often.
+		if factor := float64(1 + 5*len(n.duplicatesBySite[index])); random.Float64() < factor*offlineShare {
+			conditions[index] = conditionSilent + siteCondition(random.IntN(2))
+			promptConditions[index] = conditions[index]
+		} else if random.Float64() < factor*slowShare {
+			conditions[index] = conditionLate + siteCondition(random.IntN(2))
 		}
 	}
-	g, demand := n.startGather(reasons), n.drawDemand(random)
+	g, demand := n.startGather(conditions), n.drawDemand(random)
 	g.run(demand, random)
 	if g.record == nil {
 		return unsentVerdict{violations: []string{"a gather in which every awaited site replies has an answer"}}
@@ -182,7 +204,7 @@ func (n *budgetNetwork) judgeGather(complete *answer.Record, random *rand.Rand) 
 	}
 	v.requireThat(hasUnsentReason(decision) || !complete.Decision.HasFigures(), "an escalation names the unsent evidence that caused it")
 	v.requireThat(!complete.Decision.HasFigures() || offlineShare > 0 || !n.canEverySitePay(), "sites that can pay cause no escalation")
-	prompt := n.startGather(promptReasons)
+	prompt := n.startGather(promptConditions)
 	prompt.run(demand, random)
 	v.isNeedless = prompt.record.Decision.HasFigures()
 	return v
