@@ -16,8 +16,10 @@ const maxNamedSiteCount = 3
 
 // siteChanges holds the sorted names of the sites in which a later answer differs from the first.
 type siteChanges struct {
-	// Each site of the first answer's gap is in one of these. An absent one is missing or refuses.
+	// Each site of the first answer's gap is in one of these, or in coveredCount if a duplicate now stands for it.
+	// An absent one is missing or refuses. returned also holds such a duplicate.
 	returned, absent, departed []string
+	coveredCount               int
 	// lost holds the sites that sent a packet only for the first answer.
 	lost []string
 }
@@ -27,19 +29,23 @@ func compareSites(first, later *answer.Record) (changes siteChanges) {
 	for index := range first.Inputs.Sites {
 		site := &first.Inputs.Sites[index]
 		laterIndex, isEnrolled := slices.BinarySearchFunc(laterSites, site.Name, func(other evidence.SiteResult, name string) int { return strings.Compare(other.Name, name) })
-		// The records of a duplicate count through another site.
-		isCounted := isEnrolled && (laterSites[laterIndex].IsHeard() || laterSites[laterIndex].Reason == evidence.ReasonDuplicate)
-		switch {
-		case !firstGap.hasSite(site.Name):
-			if site.State == evidence.Included && isEnrolled && !isCounted {
-				changes.lost = append(changes.lost, site.Name)
+		if !isEnrolled {
+			if firstGap.hasSite(site.Name) {
+				changes.departed = append(changes.departed, site.Name)
 			}
-		case !isEnrolled:
-			changes.departed = append(changes.departed, site.Name)
-		case isCounted:
+			continue
+		}
+		current := &laterSites[laterIndex]
+		isCovered := current.Reason == evidence.ReasonDuplicate && current.Bound == 0
+		switch {
+		case current.IsHeard() && (firstGap.hasSite(site.Name) || site.Reason == evidence.ReasonDuplicate):
 			changes.returned = append(changes.returned, site.Name)
-		default:
+		case firstGap.hasSite(site.Name) && isCovered:
+			changes.coveredCount++
+		case firstGap.hasSite(site.Name):
 			changes.absent = append(changes.absent, site.Name)
+		case site.State == evidence.Included && !current.IsHeard() && !isCovered:
+			changes.lost = append(changes.lost, site.Name)
 		}
 	}
 	return changes

@@ -35,9 +35,9 @@ func (g *gap) hasSite(siteName string) bool {
 	return isFound
 }
 
-// canReturn excludes a duplicate and a refusal for budget, which no return ends.
+// canReturn excludes a refusal for budget, which no return ends. A duplicate with uncovered patients may be absent: its record does not say.
 func canReturn(site *evidence.SiteResult) bool {
-	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused
+	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused || site.Reason == evidence.ReasonDuplicate && site.Bound > 0
 }
 
 // mayPay reports whether a further request may bring the unpaid evidence of site. A record of method version 4 does not say, and a heard site often would.

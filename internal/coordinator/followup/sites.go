@@ -10,7 +10,9 @@ import (
 // siteState is the part of a site's status whose change can end its absence.
 type siteState struct {
 	isUnavailable, isLate, isDiskFailing bool
-	evidenceVersion                      uint64
+	// availableCopyCount counts the available duplicates, whose return can end the absence too.
+	availableCopyCount int
+	evidenceVersion    uint64
 }
 
 // siteObservation is a siteState, and when this coordinator first saw it.
@@ -40,7 +42,15 @@ func (w *siteWatcher) getView(now time.Time) siteView {
 		return w.view
 	}
 	view := make(siteView, len(w.view))
-	for _, site := range w.listSites() {
+	sites, availableCopyCounts := w.listSites(), map[string]int{}
+	for index := range sites {
+		for _, name := range sites[index].Duplicates {
+			if isAvailable(&sites[index]) {
+				availableCopyCounts[name]++
+			}
+		}
+	}
+	for _, site := range sites {
 		observed := siteObservation{changedAt: now, siteState: siteState{
 			isUnavailable: !site.Online || site.Paused || site.NeedsImport || site.LacksDefinition,
 			isLate:        site.Late, isDiskFailing: site.DiskFailing, evidenceVersion: site.EvidenceVersion,

@@ -27,12 +27,12 @@ const (
 func judgeCandidate(first, candidate *answer.Record, changes *siteChanges, returnedSites map[string]bool) (_ verdict, awaitedSites []string) {
 	current, decision := findGap(candidate), candidate.Decision
 	switch {
-	case len(changes.returned)+len(changes.absent) == 0:
+	case len(changes.returned)+len(changes.absent)+changes.coveredCount == 0:
 		return verdictDeparted, nil
 	case current.severity == severityEscalated:
 		return verdictNoProgress, current.siteNames
 	case len(changes.returned) == 0:
-		return verdictNoProgress, changes.absent
+		return verdictNoProgress, findGap(first).siteNames
 	case current.severity != severityNone && !decision.HasFigures():
 		return verdictPartial, current.siteNames
 	case decision.HasFigures() && !decision.MissingCouldChangeTop:
