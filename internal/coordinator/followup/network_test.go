@@ -48,6 +48,9 @@ type fakeSite struct {
 	absence evidence.Reason
 	// isTied gives the taxane the response rate of platinum.
 	isTied bool
+	// A site with ReasonDuplicate is offline, and duplicates cover coveredCount of its patients.
+	coveredCount int32
+	duplicates   []string
 	// isOneStratum makes the therapies comparable within the site.
 	isOneStratum, hasLeft bool
 }
@@ -56,9 +59,9 @@ func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
 	if query.Profile.Line != 0 { // no site records lines
 		s.patientCount = 0
 	}
-	result := evidence.SiteResult{Region: "r", ImportedAt: 1e9, Bound: s.patientCount}
+	result := evidence.SiteResult{Region: "r", ImportedAt: 1e9, Bound: s.patientCount - s.coveredCount}
 	switch {
-	case s.absence == evidence.ReasonPaused || s.absence == evidence.ReasonBudgetExhausted:
+	case s.absence == evidence.ReasonPaused || s.absence == evidence.ReasonBudgetExhausted || s.absence == evidence.ReasonDuplicate:
 		result.Reply = evidence.Reply{State: evidence.Refused, Reason: s.absence}
 	case s.absence != evidence.ReasonNone:
 		result.Reply = evidence.Reply{State: evidence.Missing, Reason: s.absence}
@@ -262,7 +265,8 @@ func (n *network) GetStatus() (status client.NetworkStatus) {
 	defer n.mutex.Unlock()
 	for index, site := range n.sites {
 		status.Sites = append(status.Sites, client.SiteStatus{
-			Name: formatSiteName(index), Online: site.absence != evidence.ReasonOffline, Paused: site.absence == evidence.ReasonPaused,
+			Name: formatSiteName(index), Online: site.absence != evidence.ReasonOffline && site.absence != evidence.ReasonDuplicate,
+			Paused: site.absence == evidence.ReasonPaused, Duplicates: site.duplicates,
 		})
 	}
 	return status

@@ -26,6 +26,10 @@ type siteView map[string]siteObservation
 
 func (v siteView) isAvailable(siteName string) bool { return !v[siteName].isUnavailable }
 
+func isAvailable(site *client.SiteStatus) bool {
+	return site.Online && !site.Paused && !site.NeedsImport && !site.LacksDefinition
+}
+
 // siteWatcher shares one view among the shards. It reads the status only while a follow-up is pending.
 type siteWatcher struct {
 	listSites func() []client.SiteStatus
@@ -52,8 +56,8 @@ func (w *siteWatcher) getView(now time.Time) siteView {
 	}
 	for _, site := range sites {
 		observed := siteObservation{changedAt: now, siteState: siteState{
-			isUnavailable: !site.Online || site.Paused || site.NeedsImport || site.LacksDefinition,
-			isLate:        site.Late, isDiskFailing: site.DiskFailing, evidenceVersion: site.EvidenceVersion,
+			isUnavailable: !isAvailable(&site) && availableCopyCounts[site.Name] == 0, availableCopyCount: availableCopyCounts[site.Name],
+			isLate: site.Late, isDiskFailing: site.DiskFailing, evidenceVersion: site.EvidenceVersion,
 		}}
 		if earlier, isKnown := w.view[site.Name]; isKnown && earlier.siteState == observed.siteState {
 			observed = earlier

@@ -126,3 +126,31 @@ func TestThirdHolderCompletesTheFollowUpWithoutTheFourth(t *testing.T) {
 		n.expectStateAfterAMinute("q", client.FollowUpChanged)
 	})
 }
+
+func TestAbsentNearCopyIsAwaited(t *testing.T) {
+	runNetwork(t, 1, func(_ *testing.T, n *network) {
+		n.runLocked(func() { n.sites[0] = fakeSite{patientCount: 160, coveredCount: 80, absence: evidence.ReasonDuplicate} })
+		n.submitQuery("q", true)
+		n.expectStateAfterAMinute("q", client.FollowUpPending)
+		n.setAbsence(evidence.ReasonNone, 0)
+		n.expectStateAfterAMinute("q", client.FollowUpChanged)
+	})
+}
+
+func TestReturnOfEitherExactCopyCompletesTheFollowUp(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		setCopies := func(absentIndex int, otherAbsence evidence.Reason) {
+			n.runLocked(func() {
+				n.sites[absentIndex] = fakeSite{patientCount: 80, coveredCount: 80, absence: evidence.ReasonDuplicate, duplicates: []string{formatSiteName(1 - absentIndex)}}
+				n.sites[1-absentIndex] = fakeSite{patientCount: 80, absence: otherAbsence, duplicates: []string{formatSiteName(absentIndex)}}
+			})
+		}
+		setCopies(1, evidence.ReasonOffline)
+		n.submitQuery("q", true)
+		n.expectStateAfterAMinute("q", client.FollowUpPending)
+		setCopies(0, evidence.ReasonNone)
+		if state := n.expectStateAfterAMinute("q", client.FollowUpChanged); !strings.HasSuffix(state.Message, "Returned: s01.") {
+			t.Errorf("the message is %q, expected it to name s01", state.Message)
+		}
+	})
+}
