@@ -86,3 +86,15 @@ func TestSiteStopsAnsweringIfTheDiskBlocksAWithdrawal(t *testing.T) {
 	go func() { _, _ = versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false) }()
 	require.WaitUntil(t, testTimeout, "the stream is detached", func() bool { return n.getConn("c0") == nil })
 }
+
+func TestSiteReportsALongLoad(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	path := require.Value(filepath.Glob(filepath.Join(n.cfg.DataDir, "evidence", "*.evidence")))[0]
+	require.NoError(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)))
+	n.launchSite(n.cfg, nil)
+	require.WaitUntil(t, testTimeout, "the site reports its load", func() bool { return n.loadingCount.Load() > 0 })
+	writer := require.Value(os.OpenFile(path, os.O_RDWR, 0))
+	require.NoError(t, errors.Join(os.Remove(path), writer.Close()))
+}

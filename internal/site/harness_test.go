@@ -91,11 +91,11 @@ type testNetwork struct {
 	// output holds every payload and log line that the site emitted.
 	output synchronizedBuffer
 
-	mutex            sync.Mutex
-	conns            map[string]*transport.Conn
-	replyByRequestID map[uint64]chan []byte
-	lastRequestID    atomic.Uint64
-	deferralCount    atomic.Int64
+	mutex                       sync.Mutex
+	conns                       map[string]*transport.Conn
+	replyByRequestID            map[uint64]chan []byte
+	lastRequestID               atomic.Uint64
+	deferralCount, loadingCount atomic.Int64
 	// interceptCall, if set, decides whether and when the relay executes a call.
 	interceptCall atomic.Pointer[func(coordinator string, call transport.Call, payload []byte, execute func())]
 }
@@ -154,6 +154,9 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 func (n *testNetwork) receiveReply(kind transport.Kind, payload []byte) error {
 	if kind == wire.KindDeferral {
 		n.deferralCount.Add(1)
+	}
+	if kind == wire.KindLoading {
+		n.loadingCount.Add(1)
 	}
 	if kind != wire.KindReply {
 		return nil

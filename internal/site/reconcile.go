@@ -43,7 +43,10 @@ func (s *site) requestReconcile() {
 func (s *site) runReconciliations(ctx context.Context) {
 	s.reconcileMutex.Lock()
 	// The load overlaps the first dial, and yields to the running nodes of a shared host. reconcile repeats it and reports an error.
+	loadContext, endLoad := context.WithTimeout(ctx, maxReportedLoadTime)
+	go s.streams.reportLoading(loadContext)
 	runAtLowPriority(func() {
+		defer endLoad()
 		_ = s.loadHead()
 		if s.ownsProcess {
 			hugepages.CollapseHeap()

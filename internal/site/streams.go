@@ -21,6 +21,8 @@ const (
 	// uploadTimeout ends a call that carries a catalog or the settings.
 	uploadTimeout = 10 * time.Second
 	maxRetryDelay = 2 * time.Second
+	// A load that ends within loadReportInterval is not reported. After maxReportedLoadTime the disk counts as failed.
+	loadReportInterval, maxReportedLoadTime = 500 * time.Millisecond, time.Minute
 )
 
 var errNoCoordinator = errors.New("no coordinator is reachable")
@@ -199,6 +201,20 @@ func (s *streams) setAttachRequest(request *wire.AttachRequest) {
 			}
 		}
 	})
+}
+
+// reportLoading repeats wire.KindLoading on every open stream until ctx is done, so that no answer is saved without a site that is about to attach.
+func (s *streams) reportLoading(ctx context.Context) {
+	for ticks := time.Tick(loadReportInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, opened := range s.listOpen() {
+			_ = opened.conn.Send(wire.KindLoading) // A closed stream is dialed again.
+		}
+	}
 }
 
 // waitForAttachment returns when every open stream is attached, or after storeCallTimeout.

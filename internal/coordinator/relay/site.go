@@ -45,6 +45,9 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 			now := r.lock()
 			defer r.unlock()
 			if opened.stream == nil {
+				if kind == wire.KindLoading {
+					r.machine.RecordLoading(conn.Peer().Name, now)
+				}
 				return nil
 			}
 			return r.machine.ReceiveFromSite(opened.stream, kind, payload, now)

@@ -45,3 +45,8 @@ func (m *Machine) countSiteCalls(siteName string, change int, now time.Duration)
 	caller.updateStoreWait(now)
 	caller.callCount += change
 }
+
+// RecordLoading takes a wire.KindLoading of the named site.
+func (m *Machine) RecordLoading(siteName string, now time.Duration) {
+	m.getSite(siteName).delayEndsAt = now + attachDelay
+}

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestOnlyASlowStoreDelaysASite(t *testing.T) {
@@ -33,4 +35,13 @@ func TestOnlyASlowStoreDelaysASite(t *testing.T) {
 			t.Errorf("%s: isDelayed is %t, expected %t", name, isDelayed, test.isExpectedDelayed)
 		}
 	}
+}
+
+func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
+	f := newFixture(t)
+	f.RecordLoading("a", f.now)
+	f.Poll(f.now + attachDelay/2)
+	require.Equal(t, len(f.lastPresence.DelayedSites), 1)
+	f.Poll(f.now + attachDelay)
+	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
 }

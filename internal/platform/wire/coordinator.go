@@ -75,7 +75,7 @@ type Presence struct {
 	IsRecovering bool `cbor:",omitempty"`
 	// LostSites have attached during that recovery, and have lost their stream since.
 	LostSites []string `cbor:",omitempty"`
-	// DelayedSites have no stream, because the store calls that precede it are slow or time out.
+	// DelayedSites have no stream, because they are loading their evidence, or the store calls that precede it are slow or time out.
 	DelayedSites []string `cbor:",omitempty"`
 	// Definition is that of the relay's files, or zero if it follows the definition in the store.
 	Definition DefinitionID

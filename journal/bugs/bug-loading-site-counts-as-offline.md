@@ -1,0 +1,11 @@
+# A restarting site counted as offline while it loaded its evidence
+
+**Found by** a load run.
+
+**Symptom.** In a rolling restart of 1,000 sites, 2 of 4,000 answers escalated for a running site.
+
+**Cause.** A relay saw only attached streams and store calls, and the load precedes both.
+
+**Fix.** A load of over 0.5 s is reported on the open connections, for at most a minute. The site then counts as shed, so a query that needs it waits, or gets 503. Until that first report it is as absent as it was before its start.
+
+**Test.** `TestSiteReportsALongLoad` in `internal/site`, and `TestLoadingSiteIsDelayedUntilItsMessagesEnd`. The rolling restart was not repeated.
