@@ -68,7 +68,7 @@ func (s *Source) FindChangedTerms(definition *definition.Definition) (terms []st
 	}
 	// Without a successor, the patients of a code would be absent from the type that replaces it.
 	lostTypes := slices.DeleteFunc(slices.Clone(s.CancerTypes), func(code string) bool {
-		return code == "" || definition.Vocabulary.Lineage(findSuccessor(definition.Vocabulary, code)) != nil
+		return code == "" || definition.Vocabulary.Lineage(FindSuccessor(definition.Vocabulary, code)) != nil
 	})
 	if terms = append(terms, lostTypes...); terms == nil {
 		return nil, 0

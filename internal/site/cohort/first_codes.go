@@ -11,8 +11,8 @@ import (
 // getFirstCode returns the code by which rows and strata identify a cancer type in every generation.
 func (t *Table) getFirstCode(code string) string { return cmp.Or(t.FirstCodes[code], code) }
 
-// findSuccessor returns the code under which an import reads a stored code, or that code if the vocabulary has no successor.
-func findSuccessor(current *vocabulary.Vocabulary, code string) string {
+// FindSuccessor returns the code under which an import reads a stored code, or that code if the vocabulary has no successor.
+func FindSuccessor(current *vocabulary.Vocabulary, code string) string {
 	if current.Lineage(code) == nil {
 		if successor, err := notation.NormalizeStoredCode(current, code); err == nil {
 			return successor
@@ -27,7 +27,7 @@ func (b *builder) inheritFirstCodes(previous *Table) {
 	if b.isCanonical {
 		for _, cancerType := range slices.Compact(slices.Sorted(slices.Values(previous.RowCancerTypes))) {
 			code := previous.CancerTypes[cancerType]
-			successor := findSuccessor(b.vocabulary, code)
+			successor := FindSuccessor(b.vocabulary, code)
 			predecessors[successor] = append(predecessors[successor], code)
 		}
 	}
@@ -48,7 +48,7 @@ func (s *Source) RenameCancerTypes(current *vocabulary.Vocabulary) *Source {
 	renamed := *s
 	renamed.CancerTypes = make([]string, len(s.CancerTypes))
 	for index, code := range s.CancerTypes {
-		renamed.CancerTypes[index] = findSuccessor(current, code)
+		renamed.CancerTypes[index] = FindSuccessor(current, code)
 	}
 	return &renamed
 }

@@ -249,6 +249,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		}
 		stored.Numbers = slices.Clone(previous.stored.Numbers)
 		stored.Format2TherapyCount, stored.Format2GenerationCount = previous.stored.Format2TherapyCount, previous.stored.Format2GenerationCount
+		stored.CurrentCodes = previous.stored.updateCurrentCodes(input.Definition.Vocabulary)
 		stored.IndexCounts = map[uint64]int{previous.Number(): len(previous.stored.Table.Pseudonyms)}
 		maps.Copy(stored.IndexCounts, previous.stored.IndexCounts)
 		stored.NoiseGeneration = previous.stored.NoiseGeneration

@@ -64,6 +64,8 @@ type storedVersion struct {
 	// WithdrawnSignatures is keyed by pseudonym. An empty fingerprint recognizes nobody. A patient
 	// has no entry if no import has searched for them, and they had no course at their withdrawal.
 	WithdrawnSignatures map[uint64]fingerprint
+	// CurrentCodes maps each cancer type that a version has had to its latest code. A fingerprint has the code of its time.
+	CurrentCodes map[string]string
 	// AbsentWithdrawn holds the sorted pseudonyms of Withdrawn that the last export lacked.
 	AbsentWithdrawn []uint64
 	// Undeclared holds the sorted patients who have lost their courses, and whom no other id could be so far.

@@ -45,19 +45,24 @@ type fingerprinter struct {
 	definition    *definition.Definition
 	outcomeHashes map[outcomeTerm]uint64
 	findingHashes map[profile.Biomarker][]uint64
+	// otherCodes maps a renamed cancer type to its other codes.
+	otherCodes map[string][]string
 }
 
 func newFingerprinter(key []byte, definition *definition.Definition) *fingerprinter {
-	return &fingerprinter{cohort.NewHasher(key), definition, map[outcomeTerm]uint64{}, map[profile.Biomarker][]uint64{}}
+	return &fingerprinter{cohort.NewHasher(key), definition, map[outcomeTerm]uint64{}, map[profile.Biomarker][]uint64{}, map[string][]string{}}
 }
 
 func (s *fingerprinter) computeFingerprint(courses []cohort.Course) fingerprint {
 	return s.extendFingerprint(nil, courses, s.definition.GetOriginalName)
 }
 
-// computeSuperset also has the outcomes under the therapy names of courses, which format 3 used for some fingerprints.
-func (s *fingerprinter) computeSuperset(courses []cohort.Course) fingerprint {
-	return s.extendFingerprint(s.computeFingerprint(courses), courses, func(name string) string { return name })
+// computeSuperset also has the outcomes under earlier cancer codes, and under the therapy names of courses, which format 3 used for some fingerprints.
+func (s *fingerprinter) computeSuperset(courses []cohort.Course) (hashes fingerprint) {
+	for _, variant := range s.listVariants(courses) {
+		hashes = s.extendFingerprint(hashes, variant, s.definition.GetOriginalName)
+	}
+	return s.extendFingerprint(hashes, courses, func(name string) string { return name })
 }
 
 func (s *fingerprinter) extendFingerprint(hashes fingerprint, courses []cohort.Course, getName func(string) string) fingerprint {

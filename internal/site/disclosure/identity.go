@@ -80,6 +80,7 @@ func newPatientMatcher(stored *storedVersion, input *BuildInput, previous *cohor
 		stored: stored, fingerprinter: newFingerprinter(input.Key, input.Definition), courses: input.Courses,
 		previousCounts: mapCourseCounts(previous),
 	}
+	m.fingerprinter.setCurrentCodes(stored.CurrentCodes)
 	m.mergePatients(input.MergedIDs)
 	stored.Withdrawn = stored.listAllPseudonyms(stored.Withdrawn)
 	m.groupCourses(input.MergedIDs)

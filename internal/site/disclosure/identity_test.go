@@ -2,8 +2,11 @@ package disclosure
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -89,5 +92,20 @@ func TestWithdrawnRecordIsFoundAfterATherapyIsRenamed(t *testing.T) {
 	draft := require.Value(NewDraft(BuildInput{Number: 3, Previous: withdrawn, Key: testKey, Courses: courses, Definition: parseDefinition("platinum_agent formerly=platinum\n")}))
 	if actual := draft.Identities.SimilarIndexes; !slices.Equal(actual, []int{6}) {
 		t.Errorf("got the courses %v, expected [6]", actual)
+	}
+}
+
+func TestWithdrawnRecordIsFoundAfterACancerCodeIsRenamed(t *testing.T) {
+	const findings = " IV KRAS:G12C TP53:R273H"
+	others := repeatCourse("a", 6, "LUSC IV")
+	tree := `{"TISSUE":{"children":{"LUNG":{"children":{"LUSC":{},"NEW":{"history":["LUAD"]}}}}}}`
+	renamed := definition.NewDefinition(testDefinition.Therapies, require.Value(vocabulary.LoadVocabulary(strings.NewReader(tree), nil)), "")
+	version := buildSuccessor(t, buildVersion(t, nil, parseExport(others, "old LUAD"+findings)), BuildInput{Withdrawn: listPseudonyms("old")})
+	version = buildSuccessor(t, version, BuildInput{Definition: renamed})
+	for _, export := range []string{"new NEW" + findings, "new NEW" + findings + ",old NEW" + findings} {
+		draft := require.Value(NewDraft(BuildInput{Number: 4, Previous: version, Key: testKey, Courses: parseExport(others, export), Definition: renamed}))
+		if actual := draft.Identities.SimilarIndexes; !slices.Equal(actual, []int{6}) {
+			t.Errorf("%s: got the courses %v, expected [6]", export, actual)
+		}
 	}
 }

@@ -23,6 +23,10 @@ func (m *patientMatcher) findSimilarRecords(candidates []uint64, removedSums map
 			moved.addFingerprint(pseudonym, record)
 		}
 	}
+	isCopy := func(courses []cohort.Course) bool {
+		sum := m.fingerprinter.computeFingerprint(courses).computeSum()
+		return isWithdrawnSum[sum] || removedSums[sum]
+	}
 	holdersByOwner, sharedLengths, isSeen, maxCommonLength := map[uint64][]uint64{}, map[uint64]int{}, make(map[uint64]bool, len(m.courseIndexes)), 0
 	for patient := range m.courseIndexes {
 		if s.isWithdrawn(patient) {
@@ -35,7 +39,7 @@ func (m *patientMatcher) findSimilarRecords(candidates []uint64, removedSums map
 			maxCommonLength = max(maxCommonLength, len(record))
 		}
 		isSeen[sum] = true
-		if (isWithdrawnSum[sum] || removedSums[sum]) && m.previousCounts[patient] == 0 {
+		if m.previousCounts[patient] == 0 && slices.ContainsFunc(m.fingerprinter.listVariants(courses), isCopy) {
 			sharedLengths[patient] = len(record)
 		}
 		if len(moved) == 0 {
