@@ -114,7 +114,16 @@ func readSpentPoints(s *harness.Shell, cluster *manifest.Manifest) map[string]ui
 // that the sites replay the same packets at no cost.
 func requireQueries(s *harness.Shell, cluster *manifest.Manifest, expected *expectedState) {
 	s.T.Helper()
-	spentPoints := readSpentPoints(s, cluster)
+	readPoints := func() map[string]uint64 {
+		points := readSpentPoints(s, cluster)
+		for name := range points {
+			if expected.NetworkVersion < 4 { // Those sites have yet to pay for their sections.
+				points[name] -= sumSectionCosts(s, name)
+			}
+		}
+		return points
+	}
+	spentPoints := readPoints()
 	for _, saved := range expected.Queries {
 		s.RequireEqual("query "+saved.ID, s.ReadQuery(cluster, saved.ID, saved.Flags), saved)
 		s.Run("verify " + saved.ID + " --cluster cluster")
@@ -126,10 +135,13 @@ func requireQueries(s *harness.Shell, cluster *manifest.Manifest, expected *expe
 			if packet := &replayed.Packets[index]; original.Packets[0].Overlap == nil { // Method version 1 saved none of these.
 				packet.Excess, packet.Overlap, packet.CombinationCourses = nil, nil, nil
 			}
+			if expected.NetworkVersion < 4 {
+				removeSections(&replayed.Packets[index])
+			}
 		}
 		s.RequireEqual("the replay of "+saved.ID, replayed.Packets, original.Packets)
 	}
-	s.RequireEqual("the spent budget after replays", readSpentPoints(s, cluster), spentPoints)
+	s.RequireEqual("the spent budget after replays", readPoints(), spentPoints)
 }
 
 // requireCatalog requires every saved catalog entry. A later vocabulary adds entries, under a new evidence version.
@@ -229,6 +241,8 @@ func TestStoredFormatsRestore(t *testing.T) {
 			s.T.Fatalf("/readyz of a suspended coordinator: got %v, expected the suspension", readinessError)
 		}
 		s.WaitForOutput("token resume --dir cluster --timeout 2s", "of clinician local/valid")
+		s.WaitForOutput("site status"+fixtureSiteFlag, "have both gone back in time")
+		s.Run("site enable --limit 100000" + fixtureSiteFlag)
 		cluster := s.WaitForCluster(up)
 		requireQueries(s, cluster, expected)
 		s.FetchBody(cluster.ListAPIURLs()[0]+"/v1/session", expected.ValidToken, http.StatusUnauthorized)
