@@ -25,6 +25,19 @@ type strataCell struct {
 	residual int64
 	// unweightedOverlap is the sum of the overlaps, and fullOverlap what that would be if each block were one stratum.
 	unweightedOverlap, fullOverlap int64
+	// comparable is of the blocks that have another therapy, and compared of those among them in which it has an overlap.
+	comparable, compared weightedCounts
+}
+
+// weightedCounts holds fixed-point sums with the weights of cell.
+type weightedCounts struct{ courses, successes int64 }
+
+func (c *weightedCounts) add(term weightedCounts) {
+	c.courses, c.successes = c.courses+term.courses, c.successes+term.successes
+}
+
+func (c *weightedCounts) computeRate() float64 {
+	return float64(c.successes) / float64(max(c.courses, 1))
 }
 
 // addComparisons compares the therapies within the whole block, which is exact, and adds by how much its strata change that comparison.
@@ -39,8 +52,12 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 		total += arm.courses
 	}
 	g.addStratum(&s)
-	for _, arm := range arms {
-		c := &g.cells[arm.therapy].strata
+	for index, arm := range arms {
+		c, counts := &g.cells[arm.therapy].strata, weightedCounts{convertToFixed(s.counts[index]), convertToFixed(s.scores[index])}
+		c.comparable.add(counts)
+		if arm.overlap > 0 {
+			c.compared.add(counts)
+		}
 		c.unweightedOverlap += convertToFixed(arm.overlap)
 		c.fullOverlap += convertToFixed(arm.courses * (total - arm.courses) / total)
 	}

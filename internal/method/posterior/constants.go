@@ -122,11 +122,14 @@ const (
 	// siteShiftVariance is the prior variance of the shift from a therapy's sites, beside that between sites.
 	siteShiftVariance = 0.1
 	// In the virtual strata, the shifts from strata have smallShiftVariance or caseMixVariance, with these prior weights. A sharper pattern has the weight 1.
-	smallShiftVariance, smallShiftWeight, largeShiftWeight = 0.03, 2.5, 0.5
+	smallShiftVariance, smallShiftWeight, largeShiftWeight = 0.03, 3.5, 0.5
 	// In a sharper pattern, therapies with the same strata share a shift of sharedShiftVariance, and each has its own of ownShiftVariance.
 	sharedShiftVariance, ownShiftVariance = 0.5, 0.04
 	// A therapy's prior variance grows to caseMixVariance as the share of its comparisons that are within strata falls from minComparedShare to 0.
 	minComparedShare = 0.3
+	// A therapy below minAdditionCourses is unusual beside one with more courses, and at least minUsualCourses.
+	// Its prior variance grows to unusualVarianceRatio times caseMixVariance as its overlap falls from minUsualOverlap to 0, and its rate to fullUnusualLag below the mean.
+	minUsualCourses, minUsualOverlap, fullUnusualLag, unusualVarianceRatio = 12, 10, 0.1, 5
 	// There are patternCount sharper patterns, if over minSeparateShare of the courses are outside the virtual strata.
 	patternCount, minSeparateShare = 4, 0.03
 	// In the first, two therapies at the mean distance have the affinity exp(-firstSharpness). Each further one cubes the affinities.
@@ -241,6 +244,10 @@ var Version5Constants = slices.Concat(Constants, []document.Constant{
 	{Name: "shared_shift_variance", Value: sharedShiftVariance},
 	{Name: "own_shift_variance", Value: ownShiftVariance},
 	{Name: "min_compared_share", Value: minComparedShare},
+	{Name: "min_usual_courses", Value: minUsualCourses},
+	{Name: "min_usual_overlap", Value: minUsualOverlap},
+	{Name: "full_unusual_lag", Value: fullUnusualLag},
+	{Name: "unusual_variance_ratio", Value: unusualVarianceRatio},
 	{Name: "pattern_count", Value: patternCount},
 	{Name: "min_separate_share", Value: minSeparateShare},
 	{Name: "first_sharpness", Value: firstSharpness},

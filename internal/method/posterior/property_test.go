@@ -68,7 +68,7 @@ func requireValidSelection(t *testing.T, fit *posterior.Posterior, constraints p
 func TestFrozenArithmetic(t *testing.T) {
 	for methodVersion, expected := range map[int]string{
 		4: "a603db43ce5b52bd44fc040e3f6fa94f554ef9987a612549c1262888525e925f",
-		5: "7ea865e7223a894b98b1185849a4ac8add6fbe0063852b9c6a25ba7fb8d7cbf6",
+		5: "b7a74940acc45678a1c20114d57a4fe506119a97fe06e0934e72c16e15f131e9",
 	} {
 		digest := sha256.New()
 		for seed := range uint64(300) {

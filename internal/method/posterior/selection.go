@@ -68,6 +68,9 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) Selection {
 		s.rivals.AddIf(therapy, s.regimens[therapy]&^constraints.Allowed == 0 || constraints.Rivals.Contains(therapy))
 		s.candidates.AddIf(therapy, s.regimens[therapy]&^(constraints.Allowed&p.Shown) == 0)
 	}
+	if !s.hasSignificantDifference() {
+		return Selection{}
+	}
 	s.contestants = s.rivals & p.Observed
 	return s.steps.selectTherapies(s)
 }
@@ -75,7 +78,7 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) Selection {
 // growSet adds the therapy that most raises the probability of a set, until it has the required probability and benefit.
 func (s *selector) growSet() (selection Selection) {
 	additions := s.candidates &^ s.constraints.Followers
-	if additions == 0 || !s.hasSignificantDifference() {
+	if additions == 0 {
 		return selection
 	}
 	set := s.newGrowingSet(s.contestants)

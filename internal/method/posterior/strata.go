@@ -17,7 +17,9 @@ type strataModel struct {
 	affinities matrix
 	// These are the sums of strataCell. separateShares holds the share of each therapy's courses that the virtual strata lack.
 	courses, overlaps, ownPairs, residuals, separateShares []float64
-	// uncomparedVariances holds the further prior variance of a therapy with hardly any comparison.
+	// commonShares holds the share of the comparable courses that the virtual strata have.
+	commonShares []float64
+	// uncomparedVariances holds the least prior variance of a therapy with hardly any comparison.
 	uncomparedVariances []float64
 	// priorScale multiplies the other prior variances.
 	priorScale float64
@@ -28,15 +30,21 @@ type strataModel struct {
 // newStrataModel takes the result of computeSecants for each group, and the shifts of the sites.
 func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float64) *strataModel {
 	size := len(m.therapies)
-	vectors := newMatrix(6, size)
+	vectors := newMatrix(7, size)
 	s := &strataModel{
 		pairs: newMatrix(size, size), secants: newMatrix(size, size), differences: newMatrix(size, size), affinities: newMatrix(size, size),
-		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4], uncomparedVariances: vectors[5],
+		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4],
+		commonShares: vectors[5], uncomparedVariances: vectors[6],
 	}
 	uncomparedVariance := m.limitShiftPrior(caseMixVariance, sums)
 	s.priorScale = uncomparedVariance / caseMixVariance
 	if sums.scope.IsSingleStratum {
 		uncomparedVariance = 0
+	}
+	var largestCount int64
+	for _, therapy := range m.therapies {
+		courseCount, _ := sums.countCourses(therapy, 0)
+		largestCount = max(largestCount, courseCount)
 	}
 	for index, therapy := range m.therapies {
 		var c strataCell
@@ -46,8 +54,10 @@ func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float6
 		s.courses[index], s.overlaps[index] = convertToFloat(c.courses), convertToFloat(c.overlap)
 		s.ownPairs[index], s.residuals[index] = convertToFloat(c.ownPairs), convertToFloat(c.residual)
 		s.separateShares[index] = max(s.courses[index]-s.overlaps[index]-s.ownPairs[index], 0) / (s.courses[index] + epsilon)
-		comparedShare := convertToFloat(c.unweightedOverlap) / (convertToFloat(c.fullOverlap) + epsilon)
-		s.uncomparedVariances[index] = uncomparedVariance * max(1-comparedShare/minComparedShare, 0)
+		s.commonShares[index] = (1 - s.separateShares[index]) * float64(c.compared.courses) / float64(max(c.comparable.courses, 1))
+		courseCount, _ := sums.countCourses(therapy, 0)
+		isUnusual := largestCount >= minUsualCourses && courseCount < min(largestCount, minAdditionCourses)
+		s.uncomparedVariances[index] = uncomparedVariance * c.computeVarianceRatio(isUnusual, computeDot(m.groupShares, m.groupRates))
 	}
 	if sums.scope.IsSingleStratum && computeSum(s.courses) == 0 {
 		s.priorScale = 0
@@ -62,18 +72,39 @@ func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float6
 	return s
 }
 
+// computeVarianceRatio returns the least prior variance of the therapy's shift, as a multiple of that without comparisons.
+// An unusual therapy that hardly ever meets another in a stratum is probably given to unusual patients. Those are mostly
+// in late lines, so they can explain a rate below meanRate, but hardly one above it.
+func (c *strataCell) computeVarianceRatio(isUnusual bool, meanRate float64) float64 {
+	overlap := convertToFloat(c.unweightedOverlap)
+	ratio := max(1-overlap/(convertToFloat(c.fullOverlap)+epsilon)/minComparedShare, 0)
+	if isUnusual && c.comparable.courses > 0 {
+		lag := min(max((meanRate-c.comparable.computeRate())/fullUnusualLag, 0), 1)
+		return max(ratio, unusualVarianceRatio*lag*(1-overlap/minUsualOverlap))
+	}
+	return ratio
+}
+
 func (c *strataCell) add(term *strataCell) {
 	c.courses, c.overlap, c.ownPairs, c.residual = c.courses+term.courses, c.overlap+term.overlap, c.ownPairs+term.ownPairs, c.residual+term.residual
 	c.unweightedOverlap, c.fullOverlap = c.unweightedOverlap+term.unweightedOverlap, c.fullOverlap+term.fullOverlap
+	c.comparable.add(term.comparable)
+	c.compared.add(term.compared)
 }
 
 // addGroup adds the weighted terms of each pair. It leaves the sums of the distances in affinities.
 func (s *strataModel) addGroup(m *model, group int, secants matrix, siteShifts []float64) {
-	sums, rates := &m.groups[group].strata, m.rates[group]
+	sums, rates, selectionErrors := &m.groups[group].strata, m.rates[group], make([]float64, len(m.therapies))
 	for first, therapy := range m.therapies {
+		// The residuals refer to the rates of the compared blocks. The other blocks can hold the patients of other strata.
+		c := &m.groups[group].cells[therapy].strata
+		selectionErrors[first] = c.compared.computeRate() - c.comparable.computeRate()
 		for second, other := range m.therapies[:first] {
 			index, secant := getPairIndex(therapy, other), secants[first][second]
 			weight := convertToFloat(sums.pairs[index])
+			change := float64(weight * (selectionErrors[first] - selectionErrors[second]))
+			s.residuals[first] += change
+			s.residuals[second] -= change
 			s.pairs[first][second] += weight
 			s.secants[first][second] += float64(weight * secant)
 			s.differences[first][second] += float64(weight * (rates[first] - rates[second] - float64(secant*(siteShifts[first]-siteShifts[second]))))
@@ -224,7 +255,7 @@ func (s *strataModel) buildModel(pairs matrix) *comparisonModel {
 			c.residuals[second] -= change
 			c.slope.addPairWeight(first, second, float64(weight*s.secants[first][second]))
 			// The sampling error cancels as far as the two therapies have the same strata.
-			commonShare := (1 - max(s.separateShares[first], s.separateShares[second])) * min(weight/virtualWeight, 1)
+			commonShare := min(s.commonShares[first], s.commonShares[second]) * min(weight/virtualWeight, 1)
 			c.noise.addPairWeight(first, second, float64(weight*s.secants[first][second]*s.meanWeight*(1-float64(cancelledErrorShare*commonShare))))
 		}
 	}

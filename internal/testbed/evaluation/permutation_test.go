@@ -55,8 +55,12 @@ func listBroadProfiles(network *definition.Definition, courses []cohort.Course) 
 	return profiles
 }
 
-// suggestionShares holds the share of the answers with figures that are suggestions, under method version 3 and the newest one.
-type suggestionShares struct{ previous, current average }
+// suggestionShares holds the share of the answers with figures that are suggestions, by method version.
+type suggestionShares struct{ version3, version4, current average }
+
+func (s *suggestionShares) String() string {
+	return fmt.Sprintf("%s, %s and %s under methods 3, 4 and 5", s.version3.formatPercent(1), s.version4.formatPercent(1), s.current.formatPercent(1))
+}
 
 func (s *suggestionShares) addAnswers(network *definition.Definition, exports [][]cohort.Course, profiles map[string]profile.Profile) {
 	versions := mapInParallel(len(exports), func(site int) *disclosure.Version {
@@ -67,7 +71,7 @@ func (s *suggestionShares) addAnswers(network *definition.Definition, exports []
 		for _, version := range versions {
 			inputs.Sites = append(inputs.Sites, evidence.SiteResult{Reply: askVersion(version, p)})
 		}
-		for methodVersion, share := range map[int]*average{answer.MethodVersion3: &s.previous, answer.MethodVersion: &s.current} {
+		for methodVersion, share := range map[int]*average{answer.MethodVersion3: &s.version3, answer.MethodVersion4: &s.version4, answer.MethodVersion: &s.current} {
 			inputs.MethodVersion = methodVersion
 			if decision := answer.Decide(inputs); decision.HasFigures() {
 				share.addEvent(decision.Status == answer.StatusSuggestion)
@@ -93,8 +97,7 @@ func TestPermutedRealOutcomesRarelyGiveASuggestion(t *testing.T) {
 		permuteOutcomes(exports, random)
 		permuted.addAnswers(network, exports, profiles)
 	}
-	t.Logf("suggestions among %d answers with figures, method version 3 → 4: %s → %s; permuted: %s → %s", actual.current.count,
-		actual.previous.formatPercent(1), actual.current.formatPercent(1), permuted.previous.formatPercent(1), permuted.current.formatPercent(1))
-	requireWithin(t, "suggestions from permuted outcomes", permuted.current.computePercent(), 0, 10)
-	requireWithin(t, "the same under method version 3", permuted.previous.computePercent(), 20, 100)
+	t.Logf("suggestions among %d answers with figures: %s; permuted: %s", actual.current.count, &actual, &permuted)
+	requireWithin(t, "suggestions from permuted outcomes", permuted.current.computePercent(), 0, 5)
+	requireWithin(t, "the same under method version 3", permuted.version3.computePercent(), 20, 100)
 }

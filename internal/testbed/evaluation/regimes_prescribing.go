@@ -40,6 +40,7 @@ func (r regime) applyChange(change func(*regime)) regime {
 // prescribingRegimes have the uneven use of real therapies: a long tail of rare regimens, and lines with therapies of their own.
 var prescribingRegimes = []regime{
 	{name: "9 rare regimens of 7 courses beside a better standard", siteCount: 20, caseCount: 600, tau: 0.3, rareUsage: 0.035, adjustRates: setBetterStandard},
+	{name: "the same across three lines", siteCount: 20, caseCount: 600, tau: 0.3, rareUsage: 0.035, confounders: []factor{factorLine}, adjustRates: setBetterStandard},
 	{name: "9 rare regimens of 15 courses, 10 points below the standard", siteCount: 20, caseCount: 1200, tau: 0.3, rareUsage: 0.035, adjustRates: setEqualRivals},
 	{name: "9 rare regimens of 15 courses, as good as the common ones", siteCount: 20, caseCount: 1200, tau: 0.3, rareUsage: 0.035},
 	newDisjointRegime("lines, 60 and 55% against 40 and 10%: 12 sites, 7,000 cases", 12, 7000, 4, twoEqualLines, 0.05).
@@ -55,5 +56,6 @@ var prescribingRegimes = []regime{
 		applyChange(func(r *regime) { r.confounders = recordedFactors }),
 	newDisjointRegime("lines, 4 equal therapies: 30 sites, 6,000 cases", 30, 6000, 4, twoUnequalLines, 0.05).
 		applyChange(func(r *regime) { r.equalRate = 0.4 }),
+	{name: "three lines: 3 sites of 3 or 4, 75% against 20%", siteCount: 3, minSiteCaseCount: 3, maxSiteCaseCount: 4, tau: 0.3, therapyCount: 3, bestUsage: 4, confounders: []factor{factorLine}, adjustRates: setStrongTherapy},
 	{name: "three lines, 75% against 40%: 20 sites, 102 cases", siteCount: 20, caseCount: 102, tau: 0.3, therapyCount: 2, confounders: []factor{factorLine}, lines: threeEqualLines, adjustRates: setModerateLead},
 }
