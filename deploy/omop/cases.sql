@@ -4,6 +4,11 @@
 -- Without this, psql exits with 0 after an error.
 \set ON_ERROR_STOP on
 \encoding UTF8
+\set QUIET on
+
+-- The planner expects about one row from each pattern, and would then repeat whole aggregations for every patient.
+SET enable_nestloop = off;
+SET jit = off;
 
 COPY (
 WITH anticancer_ingredient AS (

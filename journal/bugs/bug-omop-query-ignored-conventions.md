@@ -13,6 +13,9 @@ supply. A supply bridges gaps, but its last fill is no recorded treatment. Only 
 
 A guess that we dropped: ending every prescription on its start. An order that an ETL closes at the real stop, 300 days later, would then make each planned addition a new line.
 
+A trial with 20,000 invented patients, 3 million measurements and 1 million exposures, on 3 cores, showed that the old and the new query both exceeded a timeout of 60 s:
+the planner estimated one row and nested whole aggregations. Without nested loops the new one takes 7.6 to 8.6 s (3 runs). No test covers that, because it would depend on speed.
+
 **Cost.** The query needs `concept_relationship`, `observation` and PostgreSQL 12. A salt that the dictionary lacks is a review item. It has run on no real vocabulary.
 
 **Test.** `TestOMOPQueryFollowsTheVocabularies`.

@@ -20,7 +20,7 @@ import (
 const maxPageCount = 100_000
 
 var (
-	errTooLarge    = errors.New("the export exceeds the size limit")
+	errTooLarge    = errors.New("the export exceeds the size limit, which is at most the free space of data_dir")
 	errUndelimited = errors.New("the response states no length, and no two attempts gave the same size")
 )
 

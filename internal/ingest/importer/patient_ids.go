@@ -64,6 +64,12 @@ func (r *Result) countPatients() {
 	r.UncountedPatientIDs = slices.DeleteFunc(r.UncountedPatientIDs, func(id string) bool { return id == "" || hasCourse[id] })
 	slices.Sort(r.UncountedPatientIDs)
 	r.UncountedPatientIDs = slices.Compact(r.UncountedPatientIDs)
+	for id := range hasCourse {
+		if integer, isDecimal := strings.CutSuffix(id, ".0"); isDecimal && hasCourse[integer] {
+			r.addError("export", "some ids occur both with and without .0 at the end, as after a conversion to decimal numbers; export patient_id as text")
+			break
+		}
+	}
 	for id := range r.MergedPatientIDs {
 		if hasCourse[id] {
 			r.addError("export", "an id is declared as merged but still has its own courses; check [patients] and merged_into for a cycle, or link the two FHIR Patients")

@@ -7,6 +7,7 @@ import (
 
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -28,6 +29,9 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 		"never taken":               {[]fhir.Object{order, dose.With("resourceType", "MedicationStatement").With("status", "not-taken")}, alone},
 		"delayed dose":              {[]fhir.Object{order, omitted.With("request", request), fhir.NewAdministration("2020-05-09", "docetaxel")}, followed + "docetaxel ?SS []"},
 		"ward omits a home drug":    {[]fhir.Object{prescription, fhir.NewAdministration("2020-05-09", "erlotinib").With("status", "not-done")}, followed + "erlotinib ?SS []"},
+		"late first dose":           {[]fhir.Object{order.With("authoredOn", "2020-01-10"), dose.With("request", request)}, followed + "docetaxel ?SS []"},
+		"intravesical dose":         {[]fhir.Object{dose.With("dosage", fhir.Object{"route": fhir.Object{"text": "Intravesical"}})}, alone},
+		"aromatase inhibitor":       {[]fhir.Object{fhir.NewAdministration("2020-05-02", "anastrozole").With("meta", nil)}, "LUAD /1 cisplatin ??S []"},
 		"reason of the order": {[]fhir.Object{
 			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")), dose.With("request", request),
 		}, alone},
@@ -100,4 +104,36 @@ func TestRefusalNamesATermThatCountsTowardItsLimit(t *testing.T) {
 		text += fmt.Sprintf("p%d,C34.11,IV,1,carboplatin%s,PR,\n", index, strings.Repeat("+XY-123", min(index/10, 1)))
 	}
 	requireError(t, getRefusal(readFiles(t, map[string]string{"a.csv": text}, "a.csv", "")), "XY-123")
+}
+
+func TestMistypedDeathIsNoPresumedSurvival(t *testing.T) {
+	for death, expected := range map[string]string{"2200-09-15": "SS?", "9999-12-31": "SSS", "2099-12-31": "SSS"} {
+		text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers,start_date,death_date,last_contact_date\na,LUAD,,1,cisplatin,PR,,2020-01-10," + death + ",2020-09-01"
+		result, err := readFiles(t, map[string]string{"a.csv": text}, "a.csv", "")
+		requireRegimens(t, result, err, "LUAD /1 cisplatin "+expected+" []")
+		result, err = readResources(t, firstDose, response, fhir.NewDiseaseStatus("2020-09-01", "SD"), fhir.NewPatient(fhir.PatientID).With("deceasedDateTime", death))
+		requireRegimens(t, result, err, "LUAD /1 cisplatin "+expected+" []")
+	}
+}
+
+func TestIDAsAnIntegerAndADecimalIsRefused(t *testing.T) {
+	text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n1000,LUAD,,1,cisplatin,PR,\n1000.0,LUAD,,2,docetaxel,PR,\n"
+	requireError(t, getRefusal(readFiles(t, map[string]string{"a.csv": text}, "a.csv", "")), "without .0")
+}
+
+func TestUnknownRadioligandEndsACourse(t *testing.T) {
+	for agent, expected := range map[string]cohort.Outcome{"177Lu-XY617": cohort.OutcomeFailure, "IMRT": cohort.OutcomeSuccess} {
+		result := require.Value(readFiles(t, map[string]string{
+			"data_clinical_patient.txt":   "PATIENT_ID\tOS_STATUS\tOS_MONTHS\na\t0:LIVING\t30\n",
+			"data_clinical_sample.txt":    "PATIENT_ID\tSAMPLE_ID\tONCOTREE_CODE\na\ta1\tPRAD\n",
+			"data_timeline_treatment.txt": "PATIENT_ID\tSTART_DATE\tSTOP_DATE\tTREATMENT_TYPE\tAGENT\na\t0\t80\tMedical Therapy\tdocetaxel\na\t120\t130\tRadiation Therapy\t" + agent + "\n",
+		}, "", ""))
+		require.Equal(t, result.Courses[0].Outcomes[noNextTreatmentIndex], expected)
+	}
+}
+
+func TestEntryForPunctuationDoesNotApplyToAnEmptyCell(t *testing.T) {
+	text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\na,LUAD,,1,cisplatin,-,\nb,LUAD,,1,docetaxel,,\n"
+	result, err := readFiles(t, map[string]string{"a.csv": text}, "a.csv", "outcomes = {'-' = 'PD'}")
+	requireRegimens(t, result, err, "LUAD /1 cisplatin F?? []")
 }

@@ -227,7 +227,8 @@ func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error
 		var values record
 		course.fillRecord(&values)
 		regimen, treatmentType := parseDrugs(cmp.Or(values[columnRegimen], values[columnTherapy])), row.getField(positions[0])
-		isProcedure := containsAny(treatmentType, "radiation", "radiotherapy", "surgery") && !containsAny(treatmentType, "chemo")
+		isProcedure := containsAny(treatmentType, "radiation", "radiotherapy", "surgery") && !containsAny(treatmentType, "chemo") &&
+			!radioligandPattern.MatchString(cmp.Or(values[columnRegimen], values[columnTherapy]))
 		if isProcedure && (regimen == nil || regimen.items != nil) {
 			s.result.addDropped(row.getLocation(), "the treatment is not a drug therapy")
 			return nil
@@ -243,6 +244,9 @@ func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error
 	s.courseRows = []*clinicalRow{}
 	return handleRow, errors.Join(err, clinicalErr)
 }
+
+// radioligandPattern matches the isotopes of systemic drugs that studies list as radiation.
+var radioligandPattern = lazyregexp.New(`(?i)lutetium|radium|actinium|(lu|ra|ac|pb)[- ]?(177|223|225|212)|(177|223|225|212)[- ]?(lu|ra|ac|pb)`)
 
 // treatmentKindPattern matches a whole folded type, subtype, indication or intent of cBioPortal and TCGA that states no setting.
 var treatmentKindPattern = lazyregexp.New(`^(?:medical|medication|drug|systemic|pharmaceutical|chemo|cytotoxic|hormon(?:e|al|o)|endocrine|targeted|molecular|immuno|biologic(?:al)?|antibody|vaccine|` +

@@ -213,6 +213,7 @@ type datedRow struct {
 func (t *courseTable) resolveDates(row *tableRow) datedRow {
 	resolved := datedRow{tableRow: row}
 	var dates [dateCount]timeline.Date
+	isDeathUndated := false
 	if cell := row.dates[dateBirth]; cell != nil {
 		dates[dateBirth], _ = t.dates.getDate(cell)
 		if t.result.today.IsBefore(dates[dateBirth]) {
@@ -242,6 +243,7 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 		case t.dates.isCalendar() && t.result.isImplausible(date, dates[dateBirth]),
 			!t.dates.isCalendar() && (isPlaceholderOffset(date, dates[dateStart]) || date.IsBefore(dates[dateBirth])):
 			t.addCellNote(row, t.dates.firstColumn+kind, reasonImplausibleDate)
+			isDeathUndated = isDeathUndated || kind == dateDeath && t.dates.isCalendar() && !date.IsPlaceholder()
 		case kind == dateDeath && t.dates.yearOnlyDeathDay != "" && date.GetFirstTime().Format(monthDayLayout) == t.dates.yearOnlyDeathDay:
 			dates[kind] = timeline.ParseDate(date.GetFirstTime().Format("2006"), "")
 			t.addCellNote(row, t.dates.firstColumn+kind, "many deaths are dated "+t.dates.yearOnlyDeathDay+", so such a date is read as its year")
@@ -253,7 +255,7 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 	}
 	resolved.start, resolved.end = dates[dateStart], dates[dateEnd]
 	resolved.followUp = timeline.FollowUp{Start: dates[dateStart], NextTreatment: dates[dateNextTreatment],
-		Death: dates[dateDeath], LastContact: dates[dateLastContact], Report: dates[dateReport]}
+		Death: dates[dateDeath], LastContact: dates[dateLastContact], Report: dates[dateReport], IsDeathUndated: isDeathUndated}
 	return resolved
 }
 

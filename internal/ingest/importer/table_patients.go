@@ -112,8 +112,9 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 	}
 	// Some exports state the death on one row of the patient only, and the last contact of each course.
 	var death, lastContact timeline.Date
-	isDeathUnreadable := false
+	isDeathUnreadable, hasMistypedDeath := false, false
 	for index := range rows {
+		hasMistypedDeath = hasMistypedDeath || rows[index].followUp.IsDeathUndated
 		isDeathUnreadable = isDeathUnreadable || rows[index].isUnreadable[dateDeath]
 		death, lastContact = timeline.SelectEarlier(death, rows[index].followUp.Death), timeline.SelectLater(lastContact, rows[index].followUp.LastContact)
 	}
@@ -121,6 +122,7 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 	for index := range rows {
 		row := &rows[index]
 		row.followUp.Death, row.followUp.LastContact = cmp.Or(row.followUp.Death, death), lastContact
+		row.followUp.IsDeathUndated = hasMistypedDeath && !death.IsKnown
 		if isDeathUnreadable || slices.Contains(row.isUnreadable[:dateEnd], true) || !t.columns.hasDate(dateLastContact) {
 			row.followUp = timeline.FollowUp{}
 		}

@@ -92,6 +92,9 @@ func (m *Mapping) MayHaveOtherUse(given timeline.Drug, cancerType string) bool {
 	case "methotrexate":
 		tissue := m.findTissue(given, cancerType)
 		return tissue != "" && !slices.Contains(methotrexateTissues, tissue)
+	case "anastrozole", "letrozole", "exemestane", "tamoxifen": // They are taken for years after a breast cancer, which an export can lack.
+		tissue := m.findTissue(given, cancerType)
+		return tissue != "" && !slices.Contains(hormoneDependentTissues, tissue)
 	case "octreotide", "lanreotide":
 		vocabulary := m.Definition.Vocabulary
 		return m.findTissue(given, cancerType) != "" &&

@@ -141,13 +141,16 @@ func foldTerm(text string) string {
 	if drug.HasDividedName(text) {
 		return Fold(text) + dividedSuffix
 	}
-	return Fold(text)
+	if key := Fold(text); key != "" {
+		return key
+	}
+	return review.FoldKey(text) // A text of only punctuation, such as "-", is neither the empty one nor "+".
 }
 
 // Lookup returns the value of term in a table of a Mapping, without consulting the vocabulary.
 func Lookup(table map[string]string, term Term) (value string, isMapped bool) {
 	for _, spelling := range slices.Concat(term.Codes, term.Names) {
-		if key := Fold(spelling); !hasKey(table, key) && !hasKey(table, key+dividedSuffix) {
+		if key := Fold(spelling); key != "" && !hasKey(table, key) && !hasKey(table, key+dividedSuffix) {
 			continue // Most terms have no entry, and need not be split into words.
 		}
 		if value, isMapped := table[foldTerm(spelling)]; isMapped {

@@ -125,7 +125,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		b.birth = birth
 	}
 	b.Death = toRange(b.cleanDate(person.deathDate))
-	b.IsDeceased = person.isDeceased || b.Death.IsKnown
+	b.IsDeceased = person.isDeceased || b.Death.IsKnown || person.deathDate != "" && !toRange(person.deathDate).IsPlaceholder()
 	if person.deathDate != "" && !b.Death.IsKnown {
 		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
 	}
@@ -148,6 +148,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 			b.addFact(item)
 		}
 	}
+	b.dateOrdersByDoses()
 	b.removeWithheldOrders()
 	b.removeReplacedAssessments()
 	if len(b.Cancers) > 1 {

@@ -34,6 +34,9 @@ type Dose struct {
 	// IsForSymptom is set if the only reason is a symptom or a side effect, such as cancer cachexia.
 	IsForSymptom bool
 	DoseState
+
+	// orderKey is the key of the order to which the dose refers, or "".
+	orderKey string
 }
 
 // ExcludedDose is a medication that belongs to no cancer of the chart.
@@ -184,11 +187,14 @@ func getDoseKind(item *resource) DoseKind {
 	return Administered
 }
 
-const reasonLocalRoute = "the drug was applied to the eye or the skin, so it is not a systemic treatment"
+const reasonLocalRoute = "the drug was applied to the eye, the skin or the bladder, so it is not a systemic treatment"
 
 func (b *chartBuilder) addDose(item *record, read *content) {
 	reasonSource := b.inheritFromOrder(item, read)
 	dose := Dose{Origin: Origin{Key: item.key}, Medication: b.getMedication(item), DoseState: read.dose}
+	if order := b.findOrder(item); order != nil {
+		dose.orderKey = order.key
+	}
 	named, isRelated, exclusion := b.resolveTargets(reasonSource, read)
 	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
 		b.OtherMedications = append(b.OtherMedications, dose.Medication)

@@ -57,6 +57,21 @@ func (b *chartBuilder) inheritFromOrder(item *record, read *content) (reasonSour
 	return order
 }
 
+// dateOrdersByDoses starts an order that has only the day on which it was written with the first administration that refers to it.
+func (b *chartBuilder) dateOrdersByDoses() {
+	firstDates := map[string]timeline.Date{} // by the key of an order
+	for _, dose := range b.Doses {
+		if dose.orderKey != "" && dose.Kind == Administered {
+			firstDates[dose.orderKey] = timeline.SelectEarlier(firstDates[dose.orderKey], dose.Start)
+		}
+	}
+	for index := range b.Doses {
+		if order := &b.Doses[index]; order.IsStartEstimated && order.Start.IsBefore(firstDates[order.Key]) && !order.End.IsBefore(firstDates[order.Key]) {
+			order.Start = firstDates[order.Key]
+		}
+	}
+}
+
 // removeWithheldOrders excludes each order whose first dose is recorded as not given, unless a later dose was given.
 func (b *chartBuilder) removeWithheldOrders() {
 	isWithheld := map[string]bool{} // by the key of an order

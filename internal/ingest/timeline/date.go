@@ -67,3 +67,9 @@ func SelectLater(a, b Date) Date {
 func (d Date) IsPlausible(birth, today Date) bool {
 	return d.IsKnown && d.First > 0 && !d.IsBefore(birth) && !today.AddDays(1).IsBefore(d) // one day for time zones
 }
+
+// IsPlaceholder reports whether the implausible calendar date d is a round value that stands for no date, and not a mistyped one.
+func (d Date) IsPlaceholder() bool {
+	year, month, day := d.GetFirstTime().Date()
+	return year >= 9000 || month == time.January && day <= 2 || month == time.December && day >= 30 || year < 1905
+}

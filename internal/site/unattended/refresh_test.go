@@ -242,3 +242,9 @@ func TestBulkExportIsImportedAsTheServerListsIt(t *testing.T) {
 		site.requireResult(settings, versions.ImportOptions{}, expected, expectedError)
 	}
 }
+
+func TestSourceLeavesFreeSpaceForTheSite(t *testing.T) {
+	require.Equal(t, [3]int64{computeSizeLimit(400), computeSizeLimit(20 << 30), computeSizeLimit(1 << 50)}, [3]int64{300, 19 << 30, 64 << 30})
+	settings := &config.Refresh{Command: []string{"echo", "four"}}
+	require.ErrorContains(t, runCommand(t.Context(), settings, t.TempDir()+"/output", 4), "free space")
+}

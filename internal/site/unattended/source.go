@@ -39,28 +39,39 @@ func fetchExport(ctx context.Context, settings *config.Refresh, outputDirectory,
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the source exceeded the timeout of %s", timeout))
 	defer cancel()
-	switch {
-	case settings.FHIR != nil:
-		return export{path: outputDirectory}, bulkdata.Download(ctx, settings.FHIR, outputDirectory, statePath, importer.MaxExportSize)
-	case settings.File != "":
+	if settings.File != "" {
 		return waitUntilUnmodified(ctx, settings.File, time.Duration(settings.SettleTime))
+	}
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(outputDirectory, &disk); err != nil {
+		return export{}, fmt.Errorf("read the free space of %s: %w", outputDirectory, err)
+	}
+	maxSize := computeSizeLimit(float64(disk.Bavail) * float64(disk.Bsize))
+	if settings.FHIR != nil {
+		return export{path: outputDirectory}, bulkdata.Download(ctx, settings.FHIR, outputDirectory, statePath, maxSize)
 	}
 	path := filepath.Join(outputDirectory, "output.csv")
 	if strings.EqualFold(settings.Format, importer.FormatFHIR) {
 		path = filepath.Join(outputDirectory, "output.ndjson")
 	}
-	if err := runCommand(ctx, settings, path); err != nil {
+	if err := runCommand(ctx, settings, path, maxSize); err != nil {
 		return export{}, fmt.Errorf("command %s: %w", settings.Command[0], cmp.Or(context.Cause(ctx), err))
 	}
 	return export{path: path}, nil
 }
 
-func runCommand(ctx context.Context, settings *config.Refresh, outputPath string) error {
+// computeSizeLimit leaves a part of data_dir's freeSize bytes to the running site, which stops releasing if it cannot write its ledger.
+func computeSizeLimit(freeSize float64) int64 {
+	const maxReservedSize = 1 << 30
+	return int64(min(freeSize-min(freeSize/4, maxReservedSize), importer.MaxExportSize))
+}
+
+func runCommand(ctx context.Context, settings *config.Refresh, outputPath string, maxSize int64) error {
 	output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	limited := &limitedWriter{output: output, remainingSize: importer.MaxExportSize}
+	limited := &limitedWriter{output: output, remainingSize: maxSize}
 	command := exec.CommandContext(ctx, settings.Command[0], settings.Command[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = settings.WorkingDirectory, limited, os.Stderr, outputCloseTimeout
 	// The process group includes the children of a script.
@@ -80,7 +91,7 @@ type limitedWriter struct {
 func (w *limitedWriter) Write(data []byte) (byteCount int, _ error) {
 	w.remainingSize -= int64(len(data))
 	if w.remainingSize < 0 {
-		w.err = importer.ErrExportTooLarge
+		w.err = fmt.Errorf("%w, or the free space of data_dir", importer.ErrExportTooLarge)
 	} else {
 		byteCount, w.err = w.output.Write(data)
 	}
