@@ -62,10 +62,6 @@ type Packet struct {
 	// UnpaidSections holds the sections that the request named and the current packet has, but that the site has not paid for. It needs network version 5.
 	UnpaidSections SectionSet
 
-	// PairOverlaps is a prototype that no site sends. It is nil, or holds StratumScale times the sum over the strata of
-	// c·c'/N for each two therapies, as a strict lower triangle by rows.
-	PairOverlaps []int32
-
 	// Rendered is nil, or what document.PrerenderPacket has derived from the other fields.
 	Rendered []byte
 	// encoding is what a ReplyParser decoded the packet from, or nil. sectionEncoding followed it.

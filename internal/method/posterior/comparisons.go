@@ -15,8 +15,6 @@ type strataSums struct {
 	pairs, distances []int64
 	// overlap and squaredOverlap sum the overlaps of all therapies, times the weight and times its square.
 	overlap, squaredOverlap int64
-	// exactPairs is nil, or pairs for the true strata.
-	exactPairs []int64
 }
 
 // strataCell holds the fixed-point sums of one therapy that go with strataSums.
@@ -94,12 +92,6 @@ func (g *groupSums) addVirtualStratum(block *evidence.Packet, s *stratum) {
 			pairWeight, difference := share*counts[otherIndex], levels[index]-levels[otherIndex]
 			pairs[other] += convertToFixed(pairWeight)
 			distances[other] += convertToFixed(pairWeight * difference * difference)
-			if len(block.PairOverlaps) > 0 {
-				if g.strata.exactPairs == nil {
-					g.strata.exactPairs = make([]int64, len(g.strata.pairs))
-				}
-				g.strata.exactPairs[start+int(other)] += convertToFixed(weight * float64(block.PairOverlaps[start+int(other)]) / evidence.StratumScale)
-			}
 		}
 	}
 }

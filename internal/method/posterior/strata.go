@@ -13,8 +13,6 @@ import (
 type strataModel struct {
 	// These hold each pair's weight in the virtual strata, and its mean secant and difference of rates.
 	pairs, secants, differences matrix
-	// exactPairs is nil unless the packets have pair overlaps.
-	exactPairs matrix
 	// affinities holds 1 for two therapies of the same strata, and less the more their strata differ.
 	affinities matrix
 	// These are the sums of strataCell. separateShares holds the share of each therapy's courses that the virtual strata lack.
@@ -108,12 +106,6 @@ func (s *strataModel) addGroup(m *model, group int, secants matrix, siteShifts [
 			s.residuals[first] += change
 			s.residuals[second] -= change
 			s.pairs[first][second] += weight
-			if sums.exactPairs != nil {
-				if s.exactPairs == nil {
-					s.exactPairs = newMatrix(len(s.pairs), len(s.pairs))
-				}
-				s.exactPairs[first][second] += convertToFloat(max(sums.exactPairs[index], 0))
-			}
 			s.secants[first][second] += float64(weight * secant)
 			s.differences[first][second] += float64(weight * (rates[first] - rates[second] - float64(secant*(siteShifts[first]-siteShifts[second]))))
 			s.affinities[first][second] += convertToFloat(sums.distances[index])
@@ -183,15 +175,9 @@ type hypothesis struct {
 // listHypotheses returns the virtual strata with small and with large shifts, and the sharper patterns that the counts allow. It modifies affinities.
 func (s *strataModel) listHypotheses() []hypothesis {
 	size, virtual := len(s.courses), s.buildModel(s.pairs)
-	if s.exactPairs != nil {
-		virtual = s.buildModel(s.exactPairs)
-	}
 	hypotheses := []hypothesis{
 		{virtual.condition(s.addVariances(newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight)},
 		{virtual.condition(s.addVariances(newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight)},
-	}
-	if s.exactPairs != nil {
-		return append(hypotheses, hypothesis{virtual.condition(s.addVariances(s.buildSharedPrior(), ownShiftVariance)), ComputeLog(patternCount)})
 	}
 	courseSum := computeSum(s.courses)
 	if computeDot(s.separateShares, s.courses) <= minSeparateShare*courseSum {
@@ -276,9 +262,6 @@ func (s *strataModel) buildModel(pairs matrix) *comparisonModel {
 	// The overlaps of two therapies determine their pair weight.
 	overlapSum := computeSum(s.overlaps) + epsilon
 	freeShare := max(1-2*computeDot(s.overlaps, s.overlaps)/(overlapSum*overlapSum), 0)
-	if s.exactPairs != nil {
-		freeShare = 0
-	}
 	for index, row := range c.noise {
 		deviation := patternDeviation * freeShare * s.separateShares[index] * s.overlaps[index]
 		row[index] += float64(deviation * deviation)

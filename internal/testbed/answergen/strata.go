@@ -2,13 +2,9 @@ package answergen
 
 import (
 	"math"
-	"os"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 )
-
-// HasPairOverlaps makes NewPacket set evidence.Packet.PairOverlaps.
-var HasPairOverlaps = os.Getenv("ONCOPOOL_PAIR_OVERLAPS") != ""
 
 // Stratum holds the outcomes of one cancer type, stage and line at a site, with one course per patient.
 type Stratum struct{ Responders, NonResponders []int32 }
@@ -39,7 +35,6 @@ func NewPacket(strata ...Stratum) evidence.Packet {
 		EvidenceVersion: 1, Responders: newCounts(), NonResponders: newCounts(), Excess: newCounts(), Overlap: newCounts(), CombinationCourses: newCounts(),
 	}
 	excess, overlap := make([]float64, therapyCount), make([]float64, therapyCount)
-	pairOverlaps := make([]float64, therapyCount*(therapyCount-1)/2)
 	for _, stratum := range strata {
 		var courseCount, successCount int32
 		for therapy := range therapyCount {
@@ -53,13 +48,7 @@ func NewPacket(strata ...Stratum) evidence.Packet {
 			count := float64(stratum.Responders[therapy] + stratum.NonResponders[therapy])
 			excess[therapy] += float64(stratum.Responders[therapy]) - count*float64(successCount)/float64(courseCount)
 			overlap[therapy] += count * (float64(courseCount) - count) / float64(courseCount)
-			for other := 0; other < therapy && count > 0; other++ {
-				pairOverlaps[therapy*(therapy-1)/2+other] += count * float64(stratum.Responders[other]+stratum.NonResponders[other]) / float64(courseCount)
-			}
 		}
-	}
-	for index := 0; index < len(pairOverlaps) && HasPairOverlaps; index++ {
-		packet.PairOverlaps = append(packet.PairOverlaps, int32(math.Round(evidence.StratumScale*pairOverlaps[index])))
 	}
 	for therapy := range therapyCount {
 		packet.Excess[therapy] = int32(math.Floor(evidence.StratumScale*excess[therapy] + 0.5))
