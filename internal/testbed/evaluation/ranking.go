@@ -98,6 +98,8 @@ type rankingTarget struct {
 
 func getCoverage(s *regimeScore) float64 { return s.current.figures.coverage.computePercent() }
 
+func getBias(s *regimeScore) float64 { return math.Abs(s.current.figures.bias.computePercent()) }
+
 // A regime's stated probability is checked if minSuggestedPercent of its queries get a
 // suggestion, and its `clear` leaders from minClearCount of them. Fewer are too small a sample.
 const minSuggestedPercent, minClearCount = 10, 100
@@ -134,8 +136,12 @@ var rankingTargets = []rankingTarget{
 		name: "interval coverage with disjoint lines, %", limit: 88, isMinimum: true, measure: getCoverage,
 		appliesTo: func(s *regimeScore) bool { return s.crossoverRatio > 0 },
 	}, {
-		name: "bias, points", limit: 1, appliesTo: (*regimeScore).hasAccuracyTargets,
-		measure: func(s *regimeScore) float64 { return math.Abs(s.current.figures.bias.computePercent()) },
+		name: "bias, points", limit: 1, measure: getBias,
+		appliesTo: func(s *regimeScore) bool { return s.hasAccuracyTargets() && s.crossoverRatio == 0 },
+	}, {
+		// A rate is moved to the average prognosis, which differs from its average over very unequal lines.
+		name: "bias with disjoint lines, points", limit: 2, measure: getBias,
+		appliesTo: func(s *regimeScore) bool { return s.crossoverRatio > 0 },
 	}, {
 		name: "wrong sets beyond the previous method's, points", limit: 2, appliesTo: func(*regimeScore) bool { return true },
 		measure: func(s *regimeScore) float64 {

@@ -75,8 +75,8 @@ func TestConfoundingStudyChecksEveryTargetRepeatably(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Checks) != 15 || !report.Checks[12].IsMet {
-		t.Errorf("expected 15 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
+	if len(report.Checks) != 16 || !report.Checks[13].IsMet {
+		t.Errorf("expected 16 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
 	}
 	options.IsTuning = true
 	first, _ := Run(options)
