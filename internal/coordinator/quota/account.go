@@ -208,7 +208,7 @@ func (a *account) allocateLease(otherLeases []lease, availableCount int, now tim
 	switch {
 	case a.demand == demandStandby && len(a.waiters) == 0:
 		targetSize = standbyLeaseSize
-	case len(a.unwritten)+len(a.waiters) >= reserveCount:
+	case len(a.unwritten)+len(a.waiters) >= reserveCount && a.countRequested(now) >= reserveCount: // unwritten includes the admissions as a standby
 		targetSize = maxLeaseSize
 	}
 	// Behind a load balancer every coordinator sees a few queries, and one crash would forfeit a full lease at each.

@@ -260,12 +260,23 @@ func TestBurstIsDecidedInTimeWhileNoHolderResponds(t *testing.T) {
 
 func TestCrashBehindALoadBalancerForfeitsFewProfilesAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const usedCount = 20
+		const usedCount, minCount = 20, DefaultProfilesPerDay - maxLeaseSize - standbyLeaseSize
 		store := slowStore{kvmemory.New()}
 		ctx, crash := context.WithCancel(t.Context())
 		limiters := make([]*Limiter, 10)
 		for index := range limiters {
 			limiters[index] = NewLimiter(ctx, store, config.RequesterLimits{})
+			limiters[index].Standby = func(_ context.Context, request StandbyRequest) bool {
+				if index == 0 {
+					return limiters[1].ServeStandby(request)
+				}
+				return limiters[0].ServeStandby(request)
+			}
+			limiters[index].Recall = func(_ context.Context, request SurrenderRequest, onSurrender func(Surrender)) {
+				for _, holder := range limiters {
+					onSurrender(holder.SurrenderLease(request))
+				}
+			}
 		}
 		for index := range usedCount {
 			countAdmitted(t, 1, limiters[index%len(limiters)])
@@ -273,8 +284,8 @@ func TestCrashBehindALoadBalancerForfeitsFewProfilesAndSaysSo(t *testing.T) {
 		}
 		crash()
 		restarted := newLimiter(t, store, config.RequesterLimits{})
-		if count := usedCount + countAdmitted(t, 200, restarted); count < DefaultProfilesPerDay-maxLeaseSize {
-			t.Errorf("%d profiles were admitted, expected at least %d", count, DefaultProfilesPerDay-maxLeaseSize)
+		if count := usedCount + countAdmitted(t, 200, restarted); count < minCount {
+			t.Errorf("%d profiles were admitted, expected at least %d", count, minCount)
 		}
 		err := restarted.Admit(t.Context(), requesterName, "further")
 		require.ErrorContains(t, err, "were reserved by coordinators that have failed")
