@@ -83,7 +83,7 @@ type Answer struct {
 	Regions               []RegionCoverage `json:"regions"`
 	Included              []IncludedSite   `json:"included"`
 	Abstained             []string         `json:"abstained" doc:"Sites with too few matching patients to release a packet, and those of withheld_site_count."`
-	WithheldSiteCount     int              `json:"withheld_site_count" doc:"Abstaining sites that kept back a packet of under 11 patients, because the query did not need it. They lower the evidence coverage. From method version 4 on."`
+	WithheldSiteCount     int              `json:"withheld_site_count" required:"false" doc:"Abstaining sites that kept back a packet of under 11 patients, because the query did not need it. They lower the evidence coverage. From method version 4 on."`
 	Refused               []UnheardSite    `json:"refused"`
 	Missing               []UnheardSite    `json:"missing"`
 	Method                map[string]any   `json:"method" doc:"The version and every constant of the pooling method."`
