@@ -82,7 +82,7 @@ func (p *localParser) parseProfile(ctx context.Context, stated profile.Profile) 
 			return profile.Profile{}, err
 		}
 	}
-	stated.PriorTherapies = input.SplitTherapies(strings.Join(stated.PriorTherapies, ";"))
+	stated.PriorTherapies = input.SplitTherapies(strings.Join(stated.PriorTherapies, ","))
 	canonical, err := p.Definition.NormalizeProfile(stated, p.IsCatalogGene)
 	if invalid, isInvalid := errors.AsType[*profile.FieldError](err); isInvalid {
 		return profile.Profile{}, fmt.Errorf("profile.%w%s", invalid, p.formatGeneAdvice(p.FindUnknownSymbol(invalid)))

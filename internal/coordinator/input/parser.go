@@ -22,6 +22,9 @@ var placeholders = []string{"", "-", "–", "—", "n/a", "na", "none", "nil", "
 // untreatedPattern matches the statement that there is no prior therapy.
 var untreatedPattern = lazyregexp.New(`(?i)^(((treatment|therapy|tx)[ -])?na[iï]ve|(previously )?untreated|no prior (therapy|treatment))$`)
 
+// therapyItemPattern matches an item of a list of therapies. The comma in a dose such as "1,000 mg" or "2,5 mg" is no separator.
+var therapyItemPattern = lazyregexp.New(`(?:\d(?:,\d{3}\b|,\d+ ?mg)+|[^,;\r\n])+`)
+
 // Parser parses text with a network's definition.
 type Parser struct {
 	Definition *definition.Definition
@@ -56,7 +59,7 @@ func IsPlaceholder(text string) bool {
 
 // SplitTherapies returns the items of a list of prior therapies, without those that say that there is none.
 func SplitTherapies(text string) (items []string) {
-	for item := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(",;\r\n", r) }) {
+	for _, item := range therapyItemPattern.Get().FindAllString(text, -1) {
 		item = strings.TrimSpace(item)
 		if !IsPlaceholder(item) && !untreatedPattern.MatchString(item) {
 			items = append(items, item)
@@ -106,7 +109,7 @@ func CompleteTerm(network *definition.Definition, kind, text, gene string, limit
 	var terms []notation.Term
 	switch kind {
 	case "cancer_types":
-		terms = notation.CompleteCancerType(network.Vocabulary, text)
+		terms = notation.CompleteCancerType(network.Vocabulary, text, limit)
 	case "genes":
 		terms = notation.CompleteGene(network.Vocabulary, text)
 	case "variants":

@@ -105,17 +105,13 @@ func (d *Definition) findTherapy(text string) string {
 	return d.Therapies[index].Name
 }
 
-// suggestTherapies returns the therapies whose names are near text, or else all.
-func (d *Definition) suggestTherapies(text string) (names []string) {
+// suggestTherapies returns the therapies whose names are near text.
+func (d *Definition) suggestTherapies(text string) []string {
 	spellings := map[string]string{}
 	for _, therapy := range d.Therapies {
 		spellings[profile.FoldTherapyName(therapy.Name)] = therapy.Name
-		names = append(names, therapy.Name)
 	}
-	if suggestions := profile.FindSuggestions(profile.FoldTherapyName(text), spellings); len(suggestions) > 0 {
-		return suggestions
-	}
-	return names
+	return profile.FindSuggestions(profile.FoldTherapyName(text), spellings)
 }
 
 // CompleteTherapy returns the network's therapies whose name contains text, and the drugs and regimens that start with it, best first.

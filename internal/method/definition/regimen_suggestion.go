@@ -35,7 +35,7 @@ func (d *Definition) suggestPriorTherapies(text string, unknownNames []string) [
 	isDrug := func(word string) bool { return len(drug.FindListedDrugs(word)) > 0 }
 	words := drug.ListNameWords(text)
 	if len(drug.SplitRegimen(text)) <= 1 && len(words) <= 1 {
-		return d.suggestTherapies(text)
+		return d.suggestDrugs(text)
 	}
 	for _, word := range drugWordPattern.FindAllString(strings.Join(unknownNames, " "), profile.MaxSuggestionCount) {
 		if isDrug(word) {
@@ -49,5 +49,5 @@ func (d *Definition) suggestPriorTherapies(text string, unknownNames []string) [
 	if len(drug.SplitRegimen(text)) > 1 || slices.ContainsFunc(words, isDrug) {
 		return nil
 	}
-	return d.suggestTherapies(text)
+	return d.suggestDrugs(text)
 }

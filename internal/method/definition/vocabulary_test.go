@@ -96,8 +96,8 @@ func TestDigestCoversEverythingThatAffectsMatching(t *testing.T) {
 func TestCompletionPutsBestMatchFirst(t *testing.T) {
 	definition := DefaultDefinition()
 	for expected, terms := range map[notation.Term][]notation.Term{
-		{Value: "LUAD", Label: "Lung Adenocarcinoma"}:         notation.CompleteCancerType(definition.Vocabulary, "lung adenoc"),
-		{Value: "NSCLC", Label: "Non-Small Cell Lung Cancer"}: notation.CompleteCancerType(definition.Vocabulary, "lung non small"),
+		{Value: "LUAD", Label: "Lung Adenocarcinoma"}:         notation.CompleteCancerType(definition.Vocabulary, "lung adenoc", 20),
+		{Value: "NSCLC", Label: "Non-Small Cell Lung Cancer"}: notation.CompleteCancerType(definition.Vocabulary, "lung non small", 20),
 		{Value: "ERBB2", Label: "HER2"}:                       notation.CompleteGene(definition.Vocabulary, "her2"),
 		{Value: "MET", Label: ""}:                             notation.CompleteGene(definition.Vocabulary, "met"),
 		{Value: "exon14skip", Label: ""}:                      notation.CompleteVariant(definition.Vocabulary, "met", "exon"),

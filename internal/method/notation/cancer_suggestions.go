@@ -14,6 +14,8 @@ import (
 
 var longWordPattern = lazyregexp.New(`\b[A-Za-z]{4,}\b`)
 
+var symbolWordPattern = lazyregexp.New(`\b[A-Z][A-Z\d]{2,}\b`)
+
 // suggestDiagnoses returns replacements for the whole of text, which is no diagnosis. None omits a stage
 // or a finding of text. codes are the suggestions for its name.
 func suggestDiagnoses(v *vocabulary.Vocabulary, text string, codes []string) []string {
@@ -25,6 +27,9 @@ func suggestDiagnoses(v *vocabulary.Vocabulary, text string, codes []string) []s
 	}
 	name, stage := cutStage(text)
 	words, _ := scanWords(v, foldCharacters(name), nil)
+	if location := findUnknownSymbol(v, text); location != nil && containsKind(words, resultToken, classToken) {
+		return correctSymbol(v, text, location)
+	}
 	if stage == "" && namedStagePattern.MatchString(text) || tripleNegativePattern.MatchString(text) || containsKind(words, geneToken, pairToken) && len(words) > 1 && findCancerTypes(v, name) == nil {
 		return nil
 	}
@@ -36,20 +41,45 @@ func suggestDiagnoses(v *vocabulary.Vocabulary, text string, codes []string) []s
 	return codes
 }
 
+// findUnknownSymbol returns the location of the first word of text that has the form of a gene symbol and no meaning, or nil.
+func findUnknownSymbol(v *vocabulary.Vocabulary, text string) []int {
+	for _, location := range symbolWordPattern.FindAllStringIndex(text, -1) {
+		if !isKnownDiagnosisWord(v, text[location[0]:location[1]]) {
+			return location
+		}
+	}
+	return nil
+}
+
+// correctSymbol returns the diagnoses that differ from text by a transposition in the gene symbol at location.
+func correctSymbol(v *vocabulary.Vocabulary, text string, location []int) (corrections []string) {
+	for _, symbol := range profile.ListTranspositions(text[location[0]:location[1]]) {
+		if corrected := text[:location[0]] + symbol + text[location[1]:]; v.GeneSpellings[symbol] != "" && statesMoreThanType(v, corrected) {
+			corrections = append(corrections, corrected)
+		}
+	}
+	return corrections
+}
+
+func isKnownDiagnosisWord(v *vocabulary.Vocabulary, word string) bool {
+	upper := strings.ToUpper(word)
+	return getCancerNames(v).Spellings[strings.ToLower(word)] || loadLexicon()[upper] != nil || v.IsListedGene(strings.ToLower(word)) || v.Lineage(upper) != nil
+}
+
 // correctMisspeltWord returns the diagnoses that differ from text by one letter of its first unknown word.
 // One that states only a cancer type is given as its code.
 func correctMisspeltWord(v *vocabulary.Vocabulary, text string) (corrections []string) {
 	known := getCancerNames(v).Spellings
 	for _, location := range longWordPattern.FindAllStringIndex(text, -1) {
 		before, word, after := text[:location[0]], strings.ToLower(text[location[0]:location[1]]), text[location[1]:]
-		if known[word] || loadLexicon()[strings.ToUpper(word)] != nil || v.IsListedGene(word) || v.Lineage(strings.ToUpper(word)) != nil {
+		if isKnownDiagnosisWord(v, word) {
 			continue
 		}
 		var tissues []string
 		for _, candidate := range listNearWords(word, known) {
 			corrected := before + candidate + after
 			if diagnosis, err := parseDiagnosis(v, corrected); err == nil {
-				if diagnosis.Stage == "" && diagnosis.Findings == nil && len(listDiagnosisQualifiers(v, corrected)) == 0 {
+				if !statesMoreThanType(v, corrected) {
 					corrected = diagnosis.CancerType
 				}
 				corrections, tissues = append(corrections, corrected), append(tissues, v.GetTissue(diagnosis.CancerType))

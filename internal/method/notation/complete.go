@@ -16,8 +16,12 @@ type Term struct {
 	Label string `json:"label,omitempty"`
 }
 
-// CompleteCancerType returns the cancer types whose code or name contains every word of text, best first.
-func CompleteCancerType(v *vocabulary.Vocabulary, text string) []Term {
+// CompleteCancerType returns at most limit cancer types whose code or name contains every word of text, best first.
+func CompleteCancerType(v *vocabulary.Vocabulary, text string, limit int) []Term {
+	// Such a text is complete. A name that merely contains it can state the opposite, as "nmCRPC" does of "mCRPC".
+	if diagnosis, err := parseDiagnosis(v, text); err == nil && statesMoreThanType(v, text) {
+		return []Term{{Value: strings.TrimSpace(text), Label: v.GetCancerTypeName(diagnosis.CancerType)}}
+	}
 	spellings := map[string]string{}
 	for name, codes := range getCancerNames(v).ByWords {
 		if len(codes) == 1 {
@@ -28,10 +32,21 @@ func CompleteCancerType(v *vocabulary.Vocabulary, text string) []Term {
 		spellings[strings.Join(splitName(code), " ")] = code
 	}
 	terms := FindCompletions(strings.Join(splitName(text), " "), spellings)
-	for index := range terms {
-		terms[index].Label = v.GetCancerTypeName(terms[index].Value)
+	terms = terms[:min(len(terms), limit)]
+	for index, term := range terms {
+		terms[index].Label = v.GetCancerTypeName(term.Value)
+		// A completion replaces the whole text, and the code of "mCRPC" would omit the castration resistance.
+		if term.Label != "" && statesMoreThanType(v, term.Label) {
+			terms[index].Value = term.Label
+		}
 	}
 	return terms
+}
+
+// statesMoreThanType reports whether text is a diagnosis with a stage, a finding or a qualifier.
+func statesMoreThanType(v *vocabulary.Vocabulary, text string) bool {
+	diagnosis, err := parseDiagnosis(v, text)
+	return err == nil && (diagnosis.Stage != "" || diagnosis.Findings != nil || len(listDiagnosisQualifiers(v, text)) > 0)
 }
 
 // CompleteGene returns the genes and markers whose symbol or alias contains text, best first.
