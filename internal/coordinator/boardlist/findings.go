@@ -17,6 +17,9 @@ import (
 // sectionPattern matches a text that has a heading on its own line.
 var sectionPattern = lazyregexp.New(`:\s*\n`)
 
+// noFindingPattern matches the statement that a column has no finding. Unlike "not detected", it cannot deny the finding beside it.
+var noFindingPattern = lazyregexp.New(`(?i)^none (detected|found|identified)\.?$`)
+
 var percentUnitPattern = lazyregexp.New(`(\S)( %| ?\(%\))$`)
 
 func (p *Patient) blockFindings(format string, arguments ...any) {
@@ -39,6 +42,9 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 			switch {
 			case input.IsPlaceholder(text) && (isOwnColumn || !canBeResult):
 				continue
+			case !canBeResult && isOwnColumn && noFindingPattern.MatchString(text) && l.hasOtherFindings(row, column):
+				patient.Annotations = append(patient.Annotations, Annotation{Field: Findings, Message: "No finding: " + column.FormatName() + " (" + text + ")."})
+				continue
 			case !canBeResult && len(rows) == 1 && l.findBareResult(text) == notation.ReasonFailed:
 				patient.Annotations = append(patient.Annotations, newNoResultAnnotation(column, text))
 				continue
@@ -55,6 +61,13 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 		}
 	}
 	patient.Values.Findings = joined
+}
+
+// hasOtherFindings reports whether row has a cell in a Findings or Marker column other than column.
+func (l *layout) hasOtherFindings(row table.Row, column Column) bool {
+	return slices.ContainsFunc(row.Cells, func(cell table.Cell) bool {
+		return cell.Column != column.Index && (l.getRole(cell) == Findings || l.getRole(cell) == Marker)
+	})
 }
 
 func newNoResultAnnotation(column Column, text string) Annotation {
@@ -119,8 +132,8 @@ func (l *layout) appendResults(test string, row table.Row, testColumn Column, pa
 			if text == "-" && l.hasPlusSigns() && !input.IsPlaceholder(test) {
 				text, isBlank = "negative", false
 			}
-			// Beside a test, "none" and "n/a" are results too.
-			isBlank = isBlank && (input.IsPlaceholder(test) || !l.isValueOf(Findings, test+": "+text))
+			// Beside the name of a test, "none" and "n/a" are results too. Beside a finding they can mean that there is no further one.
+			isBlank = isBlank && (!l.endsWithGene(test) || !l.isValueOf(Findings, test+": "+text))
 			needsResult, hasResult = true, hasResult || !isBlank
 		}
 		if !isBlank {

@@ -35,11 +35,24 @@ func hasHint(role Role, heading string) bool {
 func (s *Source) guessRoles(columns []Column) {
 	for _, guessRole := range []func(Column, []Column) Role{s.guessByHeading, s.guessByCells} {
 		for index, column := range columns {
-			if column.Role == Unassigned {
+			if column.Role == Unassigned && !s.hasRivalColumn(column, columns) {
 				columns[index].Role = guessRole(column, columns)
 			}
 		}
 	}
+}
+
+// hasRivalColumn reports whether column and another one both fit a role of one column, as "Stage at dx" and "Current stage" do.
+func (s *Source) hasRivalColumn(column Column, columns []Column) bool {
+	return slices.ContainsFunc([]Role{Stage, Line, ECOG, Endpoint}, func(role Role) bool {
+		isCandidate := func(other Column) bool { return s.fitsRole(role, other) }
+		return isCandidate(column) && slices.ContainsFunc(columns, func(other Column) bool { return other.Index != column.Index && isCandidate(other) })
+	})
+}
+
+// fitsRole reports whether both the heading and a cell of column suggest role. "Prior line" counts the earlier lines.
+func (s *Source) fitsRole(role Role, column Column) bool {
+	return hasHint(role, column.Heading) && (role != Line || !hasHint(PriorTherapies, column.Heading)) && s.hasValuesOf(role, column, "", 0)
 }
 
 // hasValuesOf reports whether at least minShare of the examples of column, and at least one, parse as role after heading, which can be "".
@@ -69,15 +82,15 @@ func (s *Source) guessByHeading(column Column, columns []Column) Role {
 		return CancerType
 	case hasHint(Label, column.Heading):
 		return Label
+	case canCompleteTest && findKnownRole(column.Heading) == Findings && !s.hasOnlyTestNames(test) && !slices.ContainsFunc(column.Examples, lacksGene):
+		return Findings
 	case canCompleteTest && hasHint(Result, column.Heading):
 		return Result
 	case canCompleteTest && hasHint(Detail, column.Heading) && len(s.listJoinedTexts(column, test, " detected")) > 0:
 		return Detail
 	}
 	for _, role := range []Role{CancerType, Stage, Line, ECOG, Endpoint, PriorTherapies, Findings} {
-		// "Prior line" counts the earlier lines.
-		isExcluded := role.hasOneValue() && hasRole(columns, role) || role == Line && hasHint(PriorTherapies, column.Heading)
-		if !isExcluded && hasHint(role, column.Heading) && s.hasValuesOf(role, column, "", 0) {
+		if isTaken := role.hasOneValue() && hasRole(columns, role); !isTaken && s.fitsRole(role, column) {
 			return role
 		}
 	}

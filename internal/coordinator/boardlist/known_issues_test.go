@@ -17,8 +17,3 @@ func TestKnownIssueAdjacentColumnBlocksAFinding(t *testing.T) {
 		t.Run(name, func(t *testing.T) { require.KnownIssue(t, describeList(test.content), test.expected, test.wrong) })
 	}
 }
-
-// The guessed role joins both cells to "MSI-H none", which is reported as unused.
-func TestKnownIssueGuessedResultColumnOmitsAFinding(t *testing.T) {
-	require.KnownIssue(t, describeList("Dx,Biomarker,Mutation\nCOAD,MSI-H,none"), "[findings] Row 2 COAD|MSI:high", "[result] Row 2 COAD")
-}

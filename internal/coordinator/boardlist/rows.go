@@ -132,6 +132,8 @@ func (l *layout) canBeHeader(row table.Row) bool {
 	if len(cells) > 0 && len(row.Cells) > 1 && slices.ContainsFunc(row.Cells, isUsedHeading) {
 		return true
 	}
+	// A patient whose results are awaited has "TBD" or "pending" in several cells, and a header has distinct headings.
+	cells = slices.CompactFunc(slices.DeleteFunc(cells, func(cell table.Cell) bool { return l.hasNoResult(cell.Text) }), func(a, b table.Cell) bool { return strings.EqualFold(a.Text, b.Text) })
 	return len(cells) > 1 && !slices.ContainsFunc(cells, func(cell table.Cell) bool {
 		return strings.ContainsAny(cell.Text, notation.Digits) || l.resemblesValue(cell.Text)
 	})

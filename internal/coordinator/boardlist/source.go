@@ -5,6 +5,7 @@
 package boardlist
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -21,6 +22,9 @@ const (
 	maxColumnCount  = 256
 	maxRowCount     = 20 * MaxPatientCount
 )
+
+// compoundFileSignature starts the container of Excel 97 workbooks and of encrypted ones.
+const compoundFileSignature = "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"
 
 var errNoHeader = errors.New("no header row was found; put a row of headings, such as Label, Cancer type and Findings, above the patients")
 
@@ -44,6 +48,9 @@ type Source struct {
 func OpenText(parser *input.Parser, content []byte) (*Source, error) {
 	if len(content) > table.MaxFileSize {
 		return nil, table.ErrTooLarge
+	}
+	if bytes.HasPrefix(content, []byte(compoundFileSignature)) {
+		return nil, errors.New("the file is an .xls or a password-protected workbook; save it as .xlsx without a password, or as CSV")
 	}
 	text, err := table.DecodeText(content)
 	if err != nil {

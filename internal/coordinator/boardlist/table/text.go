@@ -71,7 +71,7 @@ func cutQuotedField(text string, separator byte) (value string, length int) {
 }
 
 // convertiblePattern matches text that a spreadsheet would run as a formula, or convert to a number, a truth value, a time or a date, as it does MAR1.
-var convertiblePattern = lazyregexp.New(`(?i)^\s*[-=+@]|^\d[\d\s.,:/e+%-]*([ap]m?)?$|^(true|false)$|` +
+var convertiblePattern = lazyregexp.New(`(?i)^\s*[-=+@]|^[\s(.,\p{Sc}]*\d[\d\s.,:/e+%)\p{Sc}-]*([ap]m?)?$|^(true|false)$|` +
 	`^[\d\s./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[\d\s.,/-]*$`)
 
 // FormatCSV returns records for a spreadsheet. An apostrophe keeps a cell text, and the byte-order mark declares UTF-8 to Excel.
