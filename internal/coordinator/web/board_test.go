@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -394,7 +395,9 @@ func TestBackFromAnAnswerReturnsToItsRow(t *testing.T) {
 
 func TestDailyLimitIsShownAboveTheList(t *testing.T) {
 	c, b := openForm(t, "board")
-	c.update(func() { c.beforeSubmit = func(backend.Query) error { return &quota.ExceededError{} } })
+	c.update(func() {
+		c.beforeSubmit = func(backend.Query) error { return &quota.ExceededError{RetryAfter: time.Hour} }
+	})
 	b.askList(lungList)
 	b.waitForText("#board-status", "Your daily limit is reached")
 	b.waitUntil(`!document.querySelector("#board-retry")`)
@@ -434,4 +437,27 @@ func TestRecentAnswersHavePagesAndASearch(t *testing.T) {
 	b.typeInto("#recent-search", "stromal")
 	b.waitForText("#recent tbody tr:only-child", "GIST")
 	c.expectNoRequestWith("stromal")
+}
+
+func TestCorrectedRoleOutlastsANewTitle(t *testing.T) {
+	const list = "\nRef,Dx,Findings\nZimmer,LUAD,EGFR L858R"
+	c, b := openForm(t, "board")
+	b.readListText("Tumor board 12 Jan,," + list)
+	b.selectRole(0, "label")
+	b.click("#board-confirm")
+	b.waitForValue("[aria-label=Label]", "Zimmer")
+	b = c.openSignedIn(auth.RoleClinician, "board")
+	b.readListText("Tumor board 19 Jan,," + list)
+	b.waitForValue("[aria-label=Label]", "Zimmer")
+}
+
+func TestTwoStageColumnsGetNoGuessAndAMisspelledDrugItsName(t *testing.T) {
+	_, b := openForm(t, "board")
+	b.readListText("Dx,Stage at dx,Current stage,Prior therapies\nLUAD,II,IV,pembrolizumb")
+	b.waitForValue("#column-role-1", "")
+	b.waitForValue("#column-role-2", "")
+	b.selectRole(1, "ignore")
+	b.selectRole(2, "stage")
+	b.click("#board-confirm")
+	b.waitForText(".suggestions", "Did you mean pembrolizumab")
 }

@@ -17,6 +17,15 @@ func (soleCoordinator) ListConnected() []string { return nil }
 
 func (soleCoordinator) IsReady(context.Context, string) bool { return true }
 
+// completeFollowUps brings every site online, and starts a worker.
+func (c *testCoordinator) completeFollowUps() {
+	c.update(func() { c.scenario.offlineCount, c.beforeSubmit = 0, nil })
+	go c.apiHandler.RunFollowUps(c.t.Context(), followup.WorkerOptions{
+		Peers: soleCoordinator{}, CanSave: func() bool { return true },
+		Logger: slog.New(slog.DiscardHandler), ListSites: func() []client.SiteStatus { return c.GetStatus().Sites },
+	})
+}
+
 func TestOpenViewsShowTheFollowUp(t *testing.T) {
 	c, page := openForm(t, "cancer_type=LUAD&biomarker=EGFR:L858R")
 	c.update(func() { c.scenario.offlineCount = 8 })
@@ -31,11 +40,7 @@ func TestOpenViewsShowTheFollowUp(t *testing.T) {
 		b.saveScreenshot("follow-up-pending-" + name)
 	}
 
-	c.update(func() { c.scenario.offlineCount = 0 })
-	go c.apiHandler.RunFollowUps(t.Context(), followup.WorkerOptions{
-		Peers: soleCoordinator{}, CanSave: func() bool { return true },
-		Logger: slog.New(slog.DiscardHandler), ListSites: func() []client.SiteStatus { return c.GetStatus().Sites },
-	})
+	c.completeFollowUps()
 	for name, b := range tabsByName {
 		b.waitUntil(`!document.querySelector(".follow-up.pending")`)
 		b.waitForText(".follow-up", "Follow-up: changed", "EGFR inhibitor is suggested")

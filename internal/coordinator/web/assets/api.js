@@ -61,7 +61,7 @@ export const listIssuers = async () => (await requestJSON("GET", "/auth/issuers"
 export const interpretProfile = (profile) => requestJSON("POST", "/v1/interpretations", { profile });
 export const listRecentAnswers = (offset) => requestJSON("GET", `/v1/recent-answers?offset=${offset}`, undefined, consultationHedgeDelayMs);
 export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryId));
-export const getConsultation = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/consultation`, undefined, consultationHedgeDelayMs);
+export const getConsultation = (queryId, hasFixedLevel) => requestJSON("GET", `${getQueryPath(queryId)}/consultation${hasFixedLevel ? "?fixed_level=true" : ""}`, undefined, consultationHedgeDelayMs);
 export const submitConsultation = (queryId, profile) => requestJSON("POST", "/v1/consultations", { query_id: queryId, profile, follow_up: hasFollowUps }, consultationHedgeDelayMs);
 export const getFollowUp = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/follow-up`, undefined, consultationHedgeDelayMs);
 export const getPacketsText = (queryId) => requestText("GET", `${getQueryPath(queryId)}/packets`);

@@ -1,9 +1,9 @@
 // The results of a board list. A row is {patient, isFinished} with a consultation or an error once there is one.
 
-import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderNotMatched, splitHeadline } from "./answer.js";
+import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
 import { renderFollowUpLinks, summarizeFollowUps } from "./follow-up.js";
-import { createNameFormatter, formatTherapy, listCriteria } from "./format.js";
+import { createNameFormatter, formatInternalNames, formatTherapy, listCriteria } from "./format.js";
 import { loadModule } from "./parser.js";
 
 const summaryColumns = ["profile", "prior_therapies", "endpoint", "status", "headline", "relaxed", "broader_headline", "leader", "cautions", "query_id"];
@@ -22,8 +22,8 @@ function renderCells({ patient, consultation, error, isFinished }) {
   };
   return [
     html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer), renderNotes(patient.notes)),
-    html.td(html.p(renderHeadline(exact)),
-      broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${summary.relaxed}: `, renderHeadline(broader)),
+    html.td(renderIncomplete(consultation), html.p(renderHeadline(exact)),
+      broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${formatInternalNames(summary.relaxed)}: `, renderHeadline(broader)),
       summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…"),
       renderFollowUpLinks(consultation, summary.query_id, getAnswerHash)),
   ];
@@ -51,6 +51,7 @@ function listSummaryCells(consultation) {
   const formatNames = createNameFormatter(exact, broader);
   const cells = { ...summary, prior_therapies: exact.answer.profile.prior_therapies?.map(formatTherapy).join(", ") ?? "" };
   for (const column of ["headline", "broader_headline", "leader", "cautions"]) cells[column] = formatNames(summary[column]);
+  for (const column of ["profile", "relaxed"]) cells[column] = formatInternalNames(summary[column]);
   return summaryColumns.map((column) => cells[column]);
 }
 
@@ -59,8 +60,8 @@ export async function exportResults(rows, notesOfList = []) {
   downloadText(`board-${new Date().toLocaleDateString("sv")}.csv`, "text/csv", callParser("formatCSV", [
     ["label", ...summaryColumns, "error", "link", "not_read", "not_matched", "follow_up"],
     ...rows.map(({ patient, consultation, error }) => [
-      patient.label, ...listSummaryCells(consultation), error?.message ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
-      [...patient.notes ?? [], ...notesOfList].join(" "), consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? "",
+      patient.label, ...listSummaryCells(consultation), error?.message ?? consultation?.summary.incomplete ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
+      [...patient.notes ?? [], ...notesOfList].join(" "), formatInternalNames(consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? ""),
       summarizeFollowUps(consultation?.follow_ups),
     ]),
   ]));

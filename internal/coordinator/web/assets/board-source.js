@@ -76,7 +76,11 @@ export function openSavedRoles(owner) {
     restoreRoles(layout) {
       const rolesById = readRoles(layout);
       const isGuessConfirmed = ({ index, role }) => titleIndependentRoles.includes(role) && rolesById[index] === role;
-      for (const column of layout.columns) column.role = rolesById[column.id] ?? column.role;
+      for (const column of layout.columns) {
+        // A column can have been ignored only because of its earlier second heading.
+        const earlierRole = column.second_heading && rolesById[column.index] !== "ignore" ? rolesById[column.index] : undefined;
+        column.role = rolesById[column.id] ?? (titleIndependentRoles.includes(earlierRole) ? earlierRole : column.role);
+      }
       return layout.columns.every((column) => column.is_known || column.id in rolesById || isGuessConfirmed(column));
     },
     /** @param {Layout} layout */

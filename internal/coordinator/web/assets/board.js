@@ -11,6 +11,7 @@ import { getConcurrencyLimit } from "./failover.js";
 import { formatCount } from "./format.js";
 import { loadParser, refreshParser } from "./parser.js";
 
+const maxShortWaitSeconds = 60; // of a refusal while a coordinator that has reserved profiles does not respond
 const maxBlockingTimeMs = 50; // of parsing rows, before the page handles input again
 
 async function runConcurrently(items, handleItem) {
@@ -182,8 +183,12 @@ export function createBoard(drafts) {
       for (const { patient } of renewedRows) patient.queryId = undefined;
       showResults();
     };
-    const canAskAgain = renewedRows.length > limitedRows.length || rows.some(({ consultation, error }) => error?.isTransient || (consultation?.is_incomplete && !consultation.is_refused));
-    setChildren(status, html.p(`${rows.filter((row) => row.consultation).length} of ${formatCount(rows.length, "patient")} answered.`),
+    const incompleteRows = rows.filter(({ consultation }) => consultation?.is_incomplete);
+    const isRetryable = ({ error }) => error?.isTransient || (error?.status === 429 && error.retryAfterSeconds <= maxShortWaitSeconds);
+    const canAskAgain = renewedRows.length > limitedRows.length || incompleteRows.length > 0 || rows.some(isRetryable);
+    setChildren(status, html.p(`${rows.filter((row) => row.consultation).length - incompleteRows.length} of ${formatCount(rows.length, "patient")} answered.`),
+      incompleteRows.length > 0 && createAlert(`The answer is incomplete for ${incompleteRows.map(({ patient }) => patient.label).join(", ")}, because a further query `,
+        incompleteRows.some(({ consultation }) => consultation.is_refused) ? "was refused, as it is at your daily limit." : "has failed."),
       limitedRows.length > 0 && createAlert(`Your daily limit is reached, so ${formatCount(limitedRows.length, "patient")} could not be asked. ${limitedRows[0].error.message}`),
       canAskAgain && createButton("Ask again where sites or answers were missing", askAgain, { id: "board-retry" }));
     for (const button of outputButtons) button.disabled = false;

@@ -32,9 +32,9 @@ export function openConsultations(drafts) {
   }
 
   /** onPartial receives each incomplete consultation that another request follows. The result can still be incomplete. */
-  async function loadConsultation(queryId, { onPartial, onRetry }) {
-    const profile = readUnresolved().get(queryId);
-    const sendRequest = () => (profile ? submitWithRetries(queryId, profile, onRetry) : getConsultation(queryId));
+  async function loadConsultation(queryId, { onPartial, onRetry, hasFixedLevel }) {
+    const profile = hasFixedLevel ? undefined : readUnresolved().get(queryId);
+    const sendRequest = () => (profile ? submitWithRetries(queryId, profile, onRetry) : getConsultation(queryId, hasFixedLevel));
     let consultation = await sendRequest();
     for (let responseCount = 1; consultation.is_incomplete && !consultation.is_refused && responseCount < maxResponseCount; responseCount++) {
       onPartial(consultation);
@@ -45,7 +45,7 @@ export function openConsultations(drafts) {
         break; // the notes of the earlier response name the missing parts
       }
     }
-    if (!consultation.is_incomplete) drafts.save("unresolvedQueries", [...readUnresolved()].filter(([id]) => id !== queryId));
+    if (profile && !consultation.is_incomplete) drafts.save("unresolvedQueries", [...readUnresolved()].filter(([id]) => id !== queryId));
     return consultation;
   }
 

@@ -46,7 +46,8 @@ export function renderFollowUpLinks({ follow_ups: followUps = [], follow_up_of: 
 
 /** Returns the cell of an export, as `oncopool query --file` writes it. @param {FollowUp[]} followUps */
 export function summarizeFollowUps(followUps = []) {
-  return followUps.map(({ state, query_id: queryId }) => `follow-up ${state}${queryId ? `: ${queryId}` : ""}`).join("; ");
+  const describeChange = ({ state, headline, therapies = [] }) => (state === "changed" ? ` (${formatTherapiesIn(headline, therapies)})` : "");
+  return followUps.map((followUp) => `follow-up ${followUp.state}${followUp.query_id ? `: ${followUp.query_id}` : ""}${describeChange(followUp)}`).join("; ");
 }
 
 /** Runs until the session ends. */

@@ -4,7 +4,7 @@ import { createCombobox } from "./combobox.js";
 import { createAlert, createButton, html, setChildren } from "./dom.js";
 import { createChoiceField, createField, createListField, waitForPointerRelease } from "./fields.js";
 import { createFindingsField } from "./findings.js";
-import { formatBiomarker, formatTherapy, formatWarning, listCriteria } from "./format.js";
+import { formatBiomarker, formatTherapy, formatWarning, listCriteria, splitTherapies } from "./format.js";
 import { listTerms, loadParser, refreshParser } from "./parser.js";
 
 const endpointLabels = { response: "Response", no_next_treatment_6m: "No next treatment, 6 mo", alive_12m: "Alive, 12 mo" };
@@ -23,8 +23,9 @@ function restoreChoices(profile) {
   return Object.assign({}, profile, { qualifiers }, ...(profile.qualifiers ?? []).map(findChoice));
 }
 
-export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies }) {
+export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies, context_cancer_type: ownType }) {
   return [
+    ownType && html.p({ class: "unmatched" }, html.span("The patient's own cancer type: "), ownType),
     qualifiers && html.p({ class: "unmatched" }, html.span("Not matched: "), qualifiers.join(", ")),
     context && html.p({ class: "unmatched" }, html.span("Context, not matched: "), context.map(formatBiomarker).join(", ")),
     priorTherapies && html.p({ class: "unmatched" }, html.span("Prior therapies: "), priorTherapies.map(formatTherapy).join(", ")),
@@ -35,7 +36,8 @@ export function renderUnmatchedFields({ qualifiers, context, prior_therapies: pr
 export function createProfileForm({ onSubmit, onEdit }) {
   let requestNumber = 0;
   let submission; // identifies the submission that waits for the current definition
-  let reopenedFields = {}; // those of a saved answer or a link that have no control
+  let reopenedFields = {}; // those of a saved answer or a link that have no input; the preview shows each with a button
+  let isAfterDerived = false; // from the prior therapies of a saved answer, so it ends when they change
   let isErrorDeferred = false; // an incomplete cancer type is no error until the user leaves or commits it
   const cancerType = createField({ label: "Cancer type", hint: "OncoTree name or code. Includes its subtypes." }, createCombobox({
     id: "cancer-type", placeholder: "e.g. lung adenocarcinoma", listOptions: (text) => listTerms("cancer_types", text), onCommit: handleEdit,
@@ -43,7 +45,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
   const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
     id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed, the latest last. They are never suggested.", placeholder: "Drug, regimen or class",
-    listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => formatTherapy(item.name), onRemove: handleEdit,
+    listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => formatTherapy(item.name), onRemove: handleTherapyEdit,
   });
   const after = createField({ label: "Compare patients after", hint: `One earlier drug or class, or “${anyHistory}”. It takes the place of the line.` }, createCombobox({
     id: "after", placeholder: "From the latest prior therapy", listOptions: (text) => listTerms("therapies", text), onCommit: handleEdit,
@@ -71,15 +73,21 @@ export function createProfileForm({ onSubmit, onEdit }) {
   });
 
   after.input.addEventListener("change", handleEdit);
+  after.input.addEventListener("input", () => (isAfterDerived = false));
   for (const { input } of [findings, priorTherapies, after]) input.addEventListener("input", onEdit);
 
   async function addPriorTherapies(text) {
-    for (const name of text.split(/[,;\r\n]/).map((part) => part.trim())) {
-      if (name && !priorTherapies.items.some((item) => item.name === name)) priorTherapies.items.push({ name });
-    }
-    handleEdit();
+    // A repeated therapy is the latest one.
+    for (const name of splitTherapies(text)) priorTherapies.items = [...priorTherapies.items.filter((item) => item.name !== name), { name }];
+    handleTherapyEdit();
     await waitForPointerRelease();
     priorTherapies.setItems(priorTherapies.items);
+  }
+
+  function handleTherapyEdit() {
+    if (isAfterDerived) after.input.value = "";
+    isAfterDerived = false;
+    handleEdit();
   }
 
   /** Returns the Go type form.State. */
@@ -95,6 +103,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     const profile = restoreChoices(stated);
     // The prior therapies of a saved profile are sorted by name, so the last one need not be the latest.
     after.input.value = profile.after ?? (profile.prior_therapies?.length > 0 ? anyHistory : "");
+    isAfterDerived = after.input.value === anyHistory ? !profile.after : Boolean(profile.prior_therapies?.includes(profile.after));
     canceledNotice.hidden = true;
     cancelSubmission();
     cancerType.input.value = profile.cancer_type ?? "";
@@ -109,7 +118,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
 
   /** Returns everything that the user has entered, also if it is invalid or not added yet. */
   function getState() {
-    return { profile: { ...readInput(), entries: undefined }, findings: findings.getState(), texts: [findings.input.value, priorTherapies.input.value] };
+    return { profile: { ...readInput(), entries: undefined }, findings: findings.getState(), texts: [findings.input.value, priorTherapies.input.value], isAfterDerived };
   }
 
   /** Returns the entered texts on one line, or "" if there are none. */
@@ -124,6 +133,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     const invalidTexts = new Set(state.findings.items?.filter((item) => item.message || item.isUnparsed).map((item) => (item.source ?? item).text));
     findings.setState({ entries: [...findings.getState().entries, ...[...invalidTexts].map((text) => ({ text }))], ...state.findings });
     [findings.input.value, priorTherapies.input.value] = state.texts;
+    isAfterDerived = Boolean(state.isAfterDerived);
   }
 
   function clearForm() {
@@ -169,12 +179,17 @@ export function createProfileForm({ onSubmit, onEdit }) {
     return priorTherapies;
   }
 
-  /** Returns a button that removes each qualifier of a reopened profile. Those in the cancer type's text are removed there. */
+  /** Returns a button that removes each value of reopenedFields. The qualifiers in the cancer type's text are removed there. */
   function renderQualifierButtons() {
-    return reopenedFields.qualifiers?.map((qualifier) => createButton(`Remove “${qualifier}”`, () => {
-      reopenedFields.qualifiers = reopenedFields.qualifiers.filter((other) => other !== qualifier);
+    const [qualifiers, ownType] = [reopenedFields.qualifiers ?? [], reopenedFields.context_cancer_type];
+    const renderButton = (text, remainingFields) => createButton(`Remove “${text}”`, () => {
+      Object.assign(reopenedFields, remainingFields);
       handleEdit();
-    }, { class: "edit" }));
+    }, { class: "edit" });
+    return [
+      ownType && renderButton(ownType, { context_cancer_type: undefined }),
+      qualifiers.map((qualifier) => renderButton(qualifier, { qualifiers: qualifiers.filter((other) => other !== qualifier) })),
+    ];
   }
 
   /** Shows the Go type form.View. */

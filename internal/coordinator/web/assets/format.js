@@ -4,15 +4,27 @@ const abbreviations = new Map([
   ...["egfr", "alk", "braf", "mek", "her2", "parp", "kras", "vegf"].map((word) => [word, word.toUpperCase()]), ["pd1", "PD-1"],
 ]);
 
+const endpointNames = new Map([["no_next_treatment_6m", "no next treatment at 6 months"], ["alive_12m", "survival at 12 months"]]);
+
 /** "egfr_inhibitor" becomes "EGFR inhibitor". */
 export function formatTherapy(name) {
-  const text = name.split("_").map((word) => abbreviations.get(word) ?? word).join(" ").replace(/^anti /, "anti-").replace("BRAF MEK", "BRAF/MEK");
+  const text = name.split("_").map((word) => abbreviations.get(word) ?? word).join(" ").replace(/^anti /, "anti-").replace("BRAF MEK", "BRAF/MEK").replace("cdk4 6", "CDK4/6");
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
 
-/** Returns text as a sentence, with each of therapyNames written as its display name. */
+/** Returns the items of a list of therapies, as input.SplitTherapies does: the comma in "1,000 mg" is no separator. */
+export function splitTherapies(text) {
+  return text.split(/(?<!\d),|,(?!\d{3}\b|\d+ ?mg)|[;\r\n]/).map((part) => part.trim()).filter(Boolean);
+}
+
+/** Returns text with the API's names of classes and of PD-L1 as display names. An OncoTree code has no lowercase letter. */
+export function formatInternalNames(text) {
+  return text.replace(/\b[A-Za-z][a-z\d]*(_[a-z\d]+)+\b/g, (name) => endpointNames.get(name) ?? formatTherapy(name.toLowerCase())).replace(/\bCD274(:|\b)/g, (_, colon) => (colon ? "PD-L1 " : "PD-L1"));
+}
+
+/** Returns text as a sentence, with each of therapyNames and each internal name written as its display name. */
 export function formatTherapiesIn(text, therapyNames) {
-  return text.replace(/[\w-]+/g, (word) => (therapyNames.includes(word) ? formatTherapy(word) : word)).replace(/^./, (letter) => letter.toUpperCase());
+  return formatInternalNames(text.replace(/[\w-]+/g, (word) => (therapyNames.includes(word) ? formatTherapy(word) : word))).replace(/^./, (letter) => letter.toUpperCase());
 }
 
 /** Returns formatTherapiesIn for the therapies that the given results of a consultation mention. */
@@ -25,7 +37,7 @@ export function createNameFormatter(...results) {
 }
 
 export function formatWarning({ message, therapy }) {
-  return therapy ? message.replace(therapy, () => formatTherapy(therapy)) : message;
+  return formatInternalNames(therapy ? message.replace(therapy, () => formatTherapy(therapy)) : message);
 }
 
 export function formatBiomarker({ gene, variant }) {
@@ -36,7 +48,7 @@ export function formatBiomarker({ gene, variant }) {
 /** Returns the matched criteria of a canonical profile. */
 export function listCriteria(profile, cancerTypeName) {
   return [
-    cancerTypeName ? `${cancerTypeName} (${profile.cancer_type})` : profile.cancer_type ?? "Any cancer type",
+    cancerTypeName ? cancerTypeName + (profile.cancer_type.includes("_") ? "" : ` (${profile.cancer_type})`) : profile.cancer_type ?? "Any cancer type",
     ...(profile.biomarkers ?? []).map((biomarker) => formatBiomarker(biomarker) + (biomarker.variant ? "" : " (any alteration)")),
     profile.stage && `stage ${profile.stage}`,
     profile.line && `line ${profile.line}${profile.line === 3 ? " or later" : ""}`,

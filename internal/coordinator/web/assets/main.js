@@ -98,7 +98,7 @@ function showRoute() {
     }
   } else {
     showView(workspace.element, "Query");
-    if (route.get("query")) workspace.openAnswer(route.get("query"));
+    if (route.get("query")) workspace.openAnswer(route.get("query"), route.has("fixed_level"));
     else if (session.role === "clinician" && route.size > 0) workspace.prefillForm(...readLinkedProfile(route));
     else workspace.showIntroduction();
   }
@@ -108,10 +108,10 @@ function handleLocation() {
   const route = readRoute();
   const [token, errorMessage] = [route.get("token"), new URLSearchParams(location.hash.slice(1)).get("error")];
   if (token !== null || errorMessage !== null) {
-    route.delete("token");
-    route.delete("error");
+    // Encoding the other parameters again would write a space as "+", which readRoute can take for a sign.
+    const remaining = location.hash.slice(1).split("&").filter((parameter) => parameter && !["token", "error"].some((name) => new URLSearchParams(parameter).has(name))).join("&");
     const returnHash = takeReturnHash();
-    history.replaceState(null, "", `/${route.toString() ? `#${route}` : returnHash}`);
+    history.replaceState(null, "", `/${remaining ? `#${remaining}` : returnHash}`);
   }
   if (token !== null) signIn(token);
   else if (errorMessage !== null) showSignIn(`Sign-in failed: ${errorMessage.slice(0, maxErrorLength)}`);

@@ -1,7 +1,7 @@
 // The forest plot: a table, so that a screen reader gets every figure, with one SVG per row.
 
 import { html, svg } from "./dom.js";
-import { formatTherapy } from "./format.js";
+import { formatTherapy, groupBy } from "./format.js";
 
 const ticks = [0, 0.25, 0.5, 0.75, 1];
 const maxPrintedTherapyCount = 12;
@@ -42,9 +42,10 @@ export function renderForestPlot({ ranked, unranked, endpoint, notes }, formatNa
     ticks.map((tick) => svg.text({ x: toOffset(tick), y: "80%" }, toOffset(tick))));
   const createHeading = (content, className) => html.th({ scope: "col", class: className }, content);
   return html.section({ class: "forest" }, html.h2(endpoint),
-    html.table(html.thead(html.tr(createHeading("Rank"), createHeading("Therapy"), createHeading(axis, "plot"), numberHeadings.map((heading) => createHeading(heading, "number")))),
+    html.table(html.thead(html.tr(createHeading("Rank"), createHeading("Therapy"), createHeading(html.div({ class: "axis-container" }, axis), "plot"), numberHeadings.map((heading) => createHeading(heading, "number")))),
       html.tbody(ranked.flatMap(renderWithNote)),
       unranked.length > 0 && html.tbody({ class: "unranked" }, html.tr(html.th({ scope: "rowgroup", colspan: columnCount }, "Not ranked")), unranked.flatMap(renderWithNote))),
-    rows.length > maxPrintedTherapyCount && html.p({ class: "print-only" }, `The permanent link shows all ${rows.length} therapies.`),
+    rows.length > maxPrintedTherapyCount && html.p({ class: "print-only unprinted" }, `The permanent link shows all ${rows.length} therapies.`,
+      groupBy(rows.filter((row) => !isPrinted(row) && row.note), (row) => row.note).map(([note, noted]) => ` ${noted.map((row) => formatTherapy(row.therapy)).join(", ")}: ${formatNames(note)}`)),
     html.p({ class: "hint" }, [...notes, "Larger squares are more patients; counts (≈) are rounded to 5. “Combined” is the share of courses with several drugs."].join(" ")));
 }

@@ -5,13 +5,25 @@ import { listRecentAnswers } from "./api.js";
 import { createAlert, createButton, createTitle, html, setChildren } from "./dom.js";
 import { renderFollowUpLinks } from "./follow-up.js";
 import { renderUnmatchedFields } from "./form.js";
-import { formatTherapiesIn, formatTime, listCriteria } from "./format.js";
+import { formatInternalNames, formatTherapiesIn, formatTime, listCriteria } from "./format.js";
+
+const minSearchedIdLength = 6;
 
 function renderRow(answer) {
   return html.tr(
     html.th({ scope: "row" }, html.a({ href: getAnswerHash(answer.query_id) }, listCriteria(answer.profile, answer.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile)),
-    html.td(html.p(formatTherapiesIn(answer.headline, answer.therapies)), html.p({ class: "hint" }, answer.endpoint), renderFollowUpLinks(answer, answer.query_id, getAnswerHash)),
+    html.td(answer.relaxed && html.p({ class: "notice relaxed" }, html.strong("Not this patient's exact profile: "), formatInternalNames(answer.relaxed)),
+      html.p({ class: "headline" }, formatTherapiesIn(answer.headline, answer.therapies)), html.p({ class: "hint" }, answer.endpoint), renderFollowUpLinks(answer, answer.query_id, getAnswerHash)),
     html.td({ class: "hint" }, formatTime(answer.created_at)));
+}
+
+const listWords = (text) => text.toLowerCase().match(/[\p{L}\d]+/gu) ?? [];
+
+/** Reports whether each word of text starts a word of row, or text starts queryId. The sentences that every follow-up has are not searched. */
+function matchesSearch(queryId, row, text) {
+  const parts = row.querySelectorAll("th > a, .unmatched, .headline, .hint, .follow-up strong, .follow-up.changed a, .follow-up.unchanged a");
+  const rowWords = [...parts].flatMap((part) => listWords(part.textContent));
+  return (text.length >= minSearchedIdLength && queryId.startsWith(text)) || listWords(text).every((word) => rowWords.some((rowWord) => rowWord.startsWith(word)));
 }
 
 export function createRecentView() {
@@ -43,11 +55,11 @@ export function createRecentView() {
 
   /** The search text stays in the browser, so a search loads every page. */
   function showRows() {
-    const words = search.value.toLowerCase().split(/\s+/).filter(Boolean);
+    const text = search.value.trim();
     const canLoadMore = !isLoading && lastPage.next_offset !== undefined;
-    if (words.length > 0 && canLoadMore && !errorMessage) return loadPage(lastPage.next_offset);
-    const matches = [...rows.values()].filter((row) => words.every((word) => row.textContent.toLowerCase().includes(word)));
-    const headings = ["Profile", "Answer for the exact profile", "Saved"].map((heading) => html.th({ scope: "col" }, heading));
+    if (text && canLoadMore && !errorMessage) return loadPage(lastPage.next_offset);
+    const matches = [...rows].filter(([queryId, row]) => matchesSearch(queryId, row, text)).map(([, row]) => row);
+    const headings = ["Profile", "Answer, without broadening", "Saved"].map((heading) => html.th({ scope: "col" }, heading));
     const emptyNotice = rows.size > 0 ? html.p("No answer matches.") : html.p("You have no answers yet. ", html.a({ href: "#" }, "Ask about a patient."));
     return setChildren(content, matches.length > 0 ? html.table({ class: "stacked" }, html.thead(html.tr(headings)), html.tbody(matches)) : !isLoading && !errorMessage && emptyNotice,
       isLoading && html.p({ class: "hint", role: "status" }, "Loading…"), errorMessage && createAlert(errorMessage),
@@ -57,5 +69,5 @@ export function createRecentView() {
 
   loadPage(0);
   return html.section({ class: "card recent" }, html.header(createTitle("My recent answers"), createButton("Refresh", () => loadPage(0))),
-    html.div({ class: "field" }, html.label({ for: search.id }, "Search by cancer type, finding, therapy or date"), search), content);
+    html.div({ class: "field" }, html.label({ for: search.id }, "Search by cancer type, finding, therapy, date or query id"), search), content);
 }

@@ -11,9 +11,13 @@ import { refreshParser } from "./parser.js";
 import { createUnsentList } from "./unsent.js";
 
 const maxAskedFormCount = 60;
+const doubleSubmissionPeriodMs = 1000;
 const failureTitles = {
   403: "You do not have access", 404: "No answer is saved under this id", 422: "The request is not valid", 429: "Your daily limit is reached",
 };
+
+/** Returns the id that a further query or a follow-up is derived from, if this page has chosen it. Its own ids have no colon. */
+const getExactId = (queryId) => queryId.split(":")[0];
 
 /** onReopen receives an id that is already in the address, for which no hashchange event follows. */
 function renderLookupForm(onReopen) {
@@ -119,8 +123,7 @@ export function createWorkspace(session, drafts) {
   }
 
   function showConsultation(consultation, parts) {
-    const exactId = (consultation.follow_up_of ?? consultation.summary.query_id).split(":")[0]; // the page's own ids have no colon
-    const patient = drafts.load("board")?.patients.find(({ queryId }) => queryId === exactId);
+    const patient = drafts.load("board")?.patients.find(({ queryId }) => queryId === getExactId(consultation.summary.query_id));
     showResult(consultation.exact.answer.query_id, patient && html.p({ class: "notice patient-label" }, "Board list: ", html.bdi(patient.label)),
       renderConsultation(consultation, { ...parts, renderAudit: !isClinician && renderAudit }));
   }
@@ -133,29 +136,29 @@ export function createWorkspace(session, drafts) {
     return renderNextSteps(consultation, interpretation, submitNextStep);
   }
 
-  /** Submits queryId if it is unresolved, and otherwise reads it. Returns the patient's profile, or undefined after a failure or if another view replaced it. */
-  async function loadAnswer(queryId) {
+  /** Submits queryId if it is unresolved, and otherwise reads it. onShow receives the patient's profile when the first part of the answer is shown. */
+  async function loadAnswer(queryId, { hasFixedLevel, onShow } = {}) {
     const progress = html.p({ class: "card progress", role: "status" }, consultations.isUnresolved(queryId) ? "Asking every site…" : "Loading the answer…");
     const isShown = startView(progress);
     const initialFocus = document.activeElement;
-    const showOutcome = (show) => {
+    const showOutcome = (show, consultation) => {
       if (!isShown()) return;
       const isFirst = shownQueryId === null;
       show();
+      if (isFirst && consultation) onShow?.((consultation.origin ?? consultation).profile);
       if (isFirst) focusResult(initialFocus);
     };
     try {
       const consultation = await consultations.loadConsultation(queryId, {
+        hasFixedLevel,
         onRetry: () => progress.replaceChildren("The network is busy. Retrying the same query…"),
-        onPartial: (partial) => showOutcome(() => showConsultation(partial, { continuation: html.p({ id: "continuing", role: "status" }, "Still asking…") })),
+        onPartial: (partial) => showOutcome(() => showConsultation(partial, { continuation: html.p({ id: "continuing", role: "status" }, "Still asking…") }), partial),
       });
       const nextSteps = await loadNextSteps(consultation);
-      const continuation = consultation.is_incomplete && createButton("Retry", () => openAnswer(queryId), { class: "screen-only" });
-      showOutcome(() => showConsultation(consultation, { nextSteps, continuation }));
-      return isShown() ? (consultation.origin ?? consultation).profile : undefined;
+      const continuation = consultation.is_incomplete && createButton("Retry", () => openAnswer(queryId, hasFixedLevel), { class: "screen-only" });
+      showOutcome(() => showConsultation(consultation, { nextSteps, continuation }), consultation);
     } catch (error) {
       showOutcome(() => showFailure(error, queryId));
-      return undefined;
     }
   }
 
@@ -171,9 +174,10 @@ export function createWorkspace(session, drafts) {
 
   function submitForm(profile) {
     const latest = drafts.load("latestQuery");
-    const isRepeated = JSON.stringify(latest?.profile) === JSON.stringify(profile) && consultations.isUnresolved(latest.queryId);
+    const isSameProfile = JSON.stringify(latest?.profile) === JSON.stringify(profile);
+    const isRepeated = isSameProfile && (consultations.isUnresolved(latest.queryId) || (!isFormEdited && Date.now() - latest.time < doubleSubmissionPeriodMs));
     const queryId = isRepeated ? latest.queryId : consultations.createQuery(profile);
-    drafts.save("latestQuery", { queryId, profile });
+    drafts.save("latestQuery", { queryId, profile, time: Date.now() });
     drafts.save("askedForms", [...drafts.load("askedForms") ?? [], [queryId, form.getState()]].slice(-maxAskedFormCount));
     saveForm(false);
     submitQuery(queryId);
@@ -185,13 +189,16 @@ export function createWorkspace(session, drafts) {
     submitQuery(consultations.createQuery(profile));
   }
 
+  function openAnswer(queryId, hasFixedLevel) {
+    loadAnswer(queryId, { hasFixedLevel, onShow: (profile) => reopenForm(queryId, profile) });
+  }
+
   /** An unsent profile stays in the form, and the notice says that the answer is for another one. */
-  async function openAnswer(queryId) {
-    const profile = await loadAnswer(queryId);
-    if (!profile || isFormEdited) return;
+  function reopenForm(queryId, profile) {
+    if (isFormEdited) return;
     replaceForm(profile);
-    // A saved profile lacks the origin of its findings and the Match choices, which this tab has if it asked the query.
-    const state = new Map(drafts.load("askedForms")).get(queryId);
+    // A saved profile has the page's proposals, and lacks the wording and the Match choices. This tab has what was entered, if it asked the query.
+    const state = new Map(drafts.load("askedForms")).get(getExactId(queryId));
     if (form && state) {
       form.setState(state);
       saveForm(false);

@@ -105,7 +105,7 @@ func Parse(parser *input.Parser, state State) View {
 		}
 	default:
 		f.showMatches(tumor)
-		view.Warnings = eligibility.FindWarnings(tumor, parser.Definition.ListAssessedRows(tumor), nil)
+		view.Warnings = append(f.listDisplacedChoices(tumor), eligibility.FindWarnings(tumor, parser.Definition.ListAssessedRows(tumor), nil)...)
 		view.Profile, view.CancerTypeName = &tumor, parser.Definition.Vocabulary.GetCancerTypeName(tumor.CancerType)
 	}
 	return view

@@ -2,7 +2,9 @@ package form
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -114,4 +116,15 @@ func (f *findingsField) showMatches(canonical profile.Profile) {
 			slices.ContainsFunc(canonical.Biomarkers, func(criterion profile.Biomarker) bool { return criterion.Gene == item.Gene })
 		f.items[index].IsMatched = hasBroaderCriterion || slices.Contains(canonical.Biomarkers, item.Biomarker)
 	}
+}
+
+// listDisplacedChoices follows showMatches, and returns a warning for each ticked finding that canonical does not match.
+func (f *findingsField) listDisplacedChoices(canonical profile.Profile) (warnings []profile.Warning) {
+	for _, item := range f.items {
+		if isTicked, _ := f.getChoice(item); isTicked && item.isFinding() && !item.IsMatched && len(canonical.Biomarkers) == profile.MaxBiomarkerCount {
+			warnings = append(warnings, profile.Warning{Message: fmt.Sprintf("%s is not matched: at most %d findings are, and those of the cancer type count too.",
+				strings.TrimSpace(item.Gene+" "+item.Variant), profile.MaxBiomarkerCount)})
+		}
+	}
+	return warnings
 }
