@@ -9,6 +9,6 @@ held the refresh for its whole timeout of a day. An assertion without `iat` fail
 A refused file makes the client read the manifest again. The status URL is in `data_dir/refresh-status-url` until its export is deleted. A 405 repeats the kick-off as a POST,
 and a `Retry-After` date is compared with the response's own `Date`.
 
-**Cost.** A file with neither a length nor a count is downloaded twice, because a lost connection looks like its end.
+**Cost.** A file with neither a length nor a count is downloaded twice, because a lost connection looks like its end. So is one below its count, before the import refuses it.
 
 **Test.** `TestDownloadSurvivesTheFaultsOfRealServers`, `TestStalledBodyIsRequestedAgain`, `TestAbandonedExportIsDeletedBeforeTheNextOne` and `TestDownloadIsCompleteOrFails`.

@@ -5,6 +5,6 @@ A gzip file that was rewritten during its import was refused for a month, instea
 
 **Cause.** The reader, the wait and the content hash each walked the directory, and none skipped a hidden one. The hash covered the manifest's time. The source was checked only after a successful read.
 
-**Fix.** All three use `importer.WalkExport`. The hash omits `manifest.json`, and a failed read checks the source too.
+**Fix.** All three use `importer.WalkExport`. The hash of a bulk export is the sum over its lines, without `manifest.json`, and a failed read checks the source too.
 
-**Test.** `TestSnapshotDirectoriesAreNotRead`, `TestManifestAndSnapshotsAreNoContent` and `TestFileThatIsRewrittenDuringTheImportFailsTheSource`.
+**Test.** `TestSnapshotDirectoriesAreNotRead`, `TestManifestAndSnapshotsAreNoContent`, `TestBulkExportHasOneHashInAnyOrder` and `TestFileThatIsRewrittenDuringTheImportFailsTheSource`.

@@ -20,8 +20,8 @@ import (
 const maxPageCount = 100_000
 
 var (
-	errTooLarge    = errors.New("the export exceeds the size limit, which is at most the free space of data_dir")
-	errUndelimited = errors.New("the response states no length, and no two attempts gave the same size")
+	errTooLarge     = errors.New("the export exceeds the size limit, which is at most the free space of data_dir")
+	errUnstableSize = errors.New("the response can be truncated, and no second attempt gave its size")
 )
 
 // download is the state of one export.
@@ -133,7 +133,7 @@ func (d *download) downloadFile(ctx context.Context, pageURL *url.URL, file mcod
 		return nil
 	}
 	name, size, lines := fmt.Sprintf("%06d.ndjson", len(d.files)+1), int64(0), &lineCounter{}
-	undelimitedSize := int64(-1)
+	largestSize := int64(-1)
 	readResponse := func(response *http.Response) error {
 		output, err := os.OpenFile(filepath.Join(d.outputDirectory, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 		if err != nil {
@@ -143,10 +143,11 @@ func (d *download) downloadFile(ctx context.Context, pageURL *url.URL, file mcod
 		size, err = io.Copy(io.MultiWriter(output, lines), io.LimitReader(response.Body, d.remainingSize+1))
 		// Such a body ends with its connection, so a lost connection looks like its end.
 		isUndelimited := response.ProtoMajor == 1 && response.ContentLength < 0 && response.TransferEncoding == nil && !response.Uncompressed
+		mayBeTruncated := file.Count == nil && isUndelimited || file.Count != nil && lines.lineCount < *file.Count
 		if size > d.remainingSize {
 			err = errTooLarge
-		} else if err == nil && isUndelimited && size != undelimitedSize && (file.Count == nil || lines.lineCount < *file.Count) {
-			err, undelimitedSize = errUndelimited, max(undelimitedSize, size)
+		} else if err == nil && mayBeTruncated && size != largestSize {
+			err, largestSize = errUnstableSize, max(largestSize, size)
 		}
 		return errors.Join(err, output.Close())
 	}

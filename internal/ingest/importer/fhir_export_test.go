@@ -134,6 +134,8 @@ func TestServerWarningIsReported(t *testing.T) {
 		expectedItemCount                                  int
 	}{
 		{"information", "informational", "Export completed", "", "", 0},
+		{"information", "informational", "Exported 90 resources, 0 resources were skipped, failed: 0", "", "", 0},
+		{"information", "informational", "0 failed, 10 skipped", "", "[warnings]", 1},
 		{"warning", "processing", "Unknown parameter is ignored", "", "", 1},
 		{"warning", "processing", "20 resources of Patient/secret were omitted", "", `[warnings] "processing resources of were omitted"`, 1},
 		{"information", "informational", "3 resources were skipped", "", "[warnings]", 1},

@@ -36,7 +36,7 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")), dose.With("request", request),
 		}, alone},
 		"stop after the last dose": {[]fhir.Object{
-			fhir.NewOrder("2020-01-09", "cisplatin").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response,
+			fhir.NewOrder("2020-01-10", "cisplatin").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response,
 			fhir.NewAdministration("2020-03-10", "cisplatin"), fhir.NewAdministration("2020-05-10", "cisplatin"),
 		}, "LUAD /1 cisplatin SSS []"},
 		"corrected to progression": {[]fhir.Object{response.With("status", "preliminary"), progression.With("status", "corrected")}, "LUAD /1 cisplatin FSS []"},

@@ -16,6 +16,8 @@ var incompleteIssueCodes = []string{"incomplete", "suppressed", "timeout", "too-
 var (
 	omissionPattern = lazyregexp.New(`(?i)omit|skipp|truncat|incomplete|partial|exclud|dropped|withheld|redact|left out|could not|couldn't|cannot be|unable to|failed|` +
 		`not (be |been )?(exported|included|returned|converted|written)`)
+	// zeroCountPattern matches "0 resources were skipped" and "failed: 0".
+	zeroCountPattern = lazyregexp.New(`(?i)(^|[\s(])(0|no)( [a-z]+){0,3}? (omitted|skipped|excluded|dropped|failed)|\w+ ?[:=] ?0\b`)
 	// variableWordPattern matches the counts and ids in a server's message.
 	variableWordPattern = lazyregexp.New(`\S*[\d/]\S*`)
 )
@@ -39,7 +41,7 @@ func (c *Collector) readOperationOutcome(document []byte) (warnings []ServerWarn
 		return nil, describeJSONError(document, err)
 	}
 	for _, issue := range outcome.Issue {
-		text := joinNames(issue.Details, concept{Text: issue.Diagnostics})
+		text := zeroCountPattern.ReplaceAllString(joinNames(issue.Details, concept{Text: issue.Diagnostics}), "")
 		term := concept{Coding: []coding{{Code: issue.Code}}, Text: fmt.Sprintf("%.200s", review.FoldKey(variableWordPattern.ReplaceAllString(text, "")))}.toMappingKeys()
 		problem := fmt.Sprintf("has an OperationOutcome that reports a failed or partial search (severity %.16q, code %.32q)", issue.Severity, issue.Code)
 		answer, isAnswered := c.mapping.LookupEntry(mapping.Warnings, term)

@@ -1,6 +1,7 @@
 package refresh
 
 import (
+	"bufio"
 	"io"
 	"io/fs"
 	"os"
@@ -34,8 +35,9 @@ func HashCourses(courses []cohort.Course) (sum uint64) {
 }
 
 // HashFiles identifies the export in a file or directory however it is read. It returns 0 if that has no regular file or is unreadable.
-// It omits the manifest of a bulk export, whose time differs between two exports of the same resources.
+// Two bulk exports of the same resources can differ in their manifests, their order and their division into files, so it hashes only their lines.
 func HashFiles(path string) (sum uint64) {
+	_, manifestErr := os.Stat(filepath.Join(path, mcode.ManifestFileName))
 	addFile := func(name string) error {
 		if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
 			return nil // A dangling link has no content.
@@ -45,6 +47,13 @@ func HashFiles(path string) (sum uint64) {
 			return err
 		}
 		defer file.Close()
+		if manifestErr == nil && filepath.Ext(name) == ".ndjson" {
+			lines := bufio.NewScanner(file)
+			for lines.Buffer(nil, importer.MaxResourceSize); lines.Scan(); {
+				sum += xxhash.Sum64(lines.Bytes())
+			}
+			return lines.Err()
+		}
 		digest := xxhash.New()
 		_, err = io.Copy(digest, file)
 		sum += digest.Sum64()

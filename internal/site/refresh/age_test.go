@@ -39,3 +39,15 @@ func TestDateOfAClockThatWasAheadIsNotKept(t *testing.T) {
 	importedAt, dates, _ := (&Comparison{contentHash: 1}).ResolveImportTime([]ContentDate{{1, 900}}, 900, 100)
 	require.Equal(t, [2]int64{importedAt, dates[0].ImportedAt}, [2]int64{100, 100})
 }
+
+func TestBulkExportHasOneHashInAnyOrder(t *testing.T) {
+	hashExport := func(contents ...string) uint64 {
+		directory := t.TempDir()
+		for index, name := range []string{"manifest.json", "a.ndjson", "b.ndjson"} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(contents[index]), 0o600))
+		}
+		return HashFiles(directory)
+	}
+	require.Equal(t, hashExport("first", "1\n2\n", "3\n"), hashExport("second", "3\n", "2\n1\n"))
+	require.Equal(t, hashExport("first", "1\n2\n", "3\n") == hashExport("first", "1\n2\n", "4\n"), false)
+}
