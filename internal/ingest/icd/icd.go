@@ -41,6 +41,14 @@ type Code struct {
 	Morphology, Behavior string
 }
 
+// String returns a text that Parse reads as c. A morphology without a behavior is written as malignant.
+func (c Code) String() string {
+	if c.Morphology == "" {
+		return c.Site
+	}
+	return strings.TrimPrefix(c.Site+"+"+c.Morphology+"/"+cmp.Or(c.Behavior, malignantBehavior), "+")
+}
+
 // Parse reads a site, a morphology or both, as in "C34.11", "C341 M81403" and "8140/3-C34.1".
 func Parse(text string) (code Code, isCode bool) {
 	text = strings.ToUpper(strings.TrimSpace(text))

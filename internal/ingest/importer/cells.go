@@ -85,6 +85,8 @@ type findingsCell struct {
 	unknownSymbols []string
 	// deferredSymbols holds the unknown genes of the deferred items.
 	deferredSymbols []string
+	// unreadTexts holds the other items that were not understood.
+	unreadTexts []string
 }
 
 func newCellParser(terms *mapping.Mapping) *cellParser {
@@ -117,9 +119,25 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 			return p.parseDrugs(text)
 		})
 	})
+	parseDiagnosis := p.parseDiagnosis
+	p.parseDiagnosis = func(text string) (notation.Diagnosis, error) {
+		terms.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(text), "")
+		return parseDiagnosis(text)
+	}
 	p.isParsedAlone = memoizeFunction(func(text string) bool { return len(notation.ParseFindings(p.vocabulary, text, nil).Errors) == 0 })
 	p.parseFindingItem = memoizeFunction(p.parseFindingsText)
 	return p
+}
+
+// recordDrugs records the text of cell, which can be nil.
+func (p *cellParser) recordDrugs(kind cohort.ReadingKind, cell *drugCell, text, cancerType string) {
+	if cell == nil {
+		return
+	}
+	if cell.items == nil {
+		cancerType = ""
+	}
+	p.terms.RecordText(kind, mapping.NewTerm(text), cancerType)
 }
 
 // ecogCell holds the results of Mapping.ResolveECOG.
@@ -338,6 +356,7 @@ func (p *cellParser) parseFindingsText(text string) findingsCell {
 			if slices.Contains(genes, symbol) && !p.vocabulary.HasGene(symbol) && strings.Contains(err.Text, symbol) {
 				cell.unknownSymbols = append(cell.unknownSymbols, symbol)
 			}
+			cell.unreadTexts = append(cell.unreadTexts, err.Text)
 			cell.storedGenes = append(cell.storedGenes, slices.DeleteFunc(genes, func(gene string) bool { return !p.vocabulary.HasGene(gene) })...)
 		}
 	}

@@ -40,6 +40,7 @@ func Read(path string, options Options) (*Result, error) {
 		return nil, err
 	}
 	terms.AliasRecorder = notation.NewAliasRecorder(options.Definition.Vocabulary)
+	terms.TextRecorder = &mapping.TextRecorder{}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -68,6 +69,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	result.DependentTerms.Readings = terms.ListReadings(options.Definition, len(result.Courses)+len(result.Dropped))
 	result.DependentTerms.GeneAliases = terms.AliasRecorder.ListUsedAliases()
 	if err := result.CheckCutoff(); err != nil {
 		result.addNote("export", err.Error())

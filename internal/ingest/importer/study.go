@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // study holds the tables of a cBioPortal study directory.
@@ -230,6 +231,7 @@ func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error
 		isProcedure := containsAny(treatmentType, "radiation", "radiotherapy", "surgery") && !containsAny(treatmentType, "chemo") &&
 			!radioligandPattern.MatchString(cmp.Or(values[columnRegimen], values[columnTherapy]))
 		if isProcedure && (regimen == nil || regimen.items != nil) {
+			s.terms.RecordText(cohort.ReadingTherapy, mapping.NewTerm(cmp.Or(values[columnRegimen], values[columnTherapy])), "")
 			s.result.addDropped(row.getLocation(), "the treatment is not a drug therapy")
 			return nil
 		}

@@ -259,6 +259,8 @@ func (t *courseTable) parseGivenElsewhere(row *tableRow, text string) {
 func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 	parseDrugs := t.parseDrugsOfType(row.course.CancerType)
 	therapy, regimen := parseDrugs(fields[columnTherapy]), parseDrugs(fields[columnRegimen])
+	t.recordDrugs(cohort.ReadingTherapy, therapy, fields[columnTherapy], row.course.CancerType)
+	t.recordDrugs(cohort.ReadingRegimen, regimen, fields[columnRegimen], row.course.CancerType)
 	setting, err := t.parseSetting(fields[columnSetting])
 	t.addCellError(row, columnSetting, err)
 	row.dropIf(err != nil, "the setting is unresolved, so the course can be adjuvant")
@@ -386,6 +388,7 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 	for _, item := range findings.items {
 		t.addReviewItem(row, item)
 	}
+	t.terms.RecordSymbols(findings.unreadTexts)
 	for _, item := range findings.deferredItems {
 		t.result.Review.Add(item, t.getLocation(int(row.number)), "")
 	}

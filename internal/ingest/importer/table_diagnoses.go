@@ -6,6 +6,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/icd"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // resolveDiagnosis reads cancer_type as a name, or else with the morphology as ICD codes.
@@ -16,6 +17,9 @@ func (t *courseTable) resolveDiagnosis(row *tableRow, fields *record) (notation.
 		return diagnosis, nil
 	}
 	coded, _ := t.parseICDCells(cells[0] + cellSeparator + cells[1])
+	if coded != (mapping.CodedDiagnosis{}) && !mapping.IsMissingValue(cells[1]) {
+		t.terms.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(cells[0]+"+"+cells[1]), "")
+	}
 	switch {
 	case coded == mapping.CodedDiagnosis{}:
 		if err == nil && !mapping.IsMissingValue(cells[1]) {

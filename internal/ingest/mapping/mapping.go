@@ -57,6 +57,8 @@ type Mapping struct {
 	Definition *definition.Definition `toml:"-"`
 	// AliasRecorder receives each text that is read as a finding. It may be nil.
 	AliasRecorder *notation.AliasRecorder `toml:"-"`
+	// TextRecorder receives the texts of RecordText. It may be nil.
+	TextRecorder *TextRecorder `toml:"-"`
 
 	Version int `toml:"version"`
 	// Columns maps a case file column to the export's column. "" declares it absent.

@@ -9,6 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 const (
@@ -70,6 +71,7 @@ func (b *chartBuilder) newCancer(item *record) *Cancer {
 		cancer.onsetDate = onsetDate
 	}
 	resolved := b.resolveDiagnosis(read.term)
+	b.mapping.RecordText(cohort.ReadingDiagnosis, cancer.Diagnosis, "")
 	cancer.key, cancer.Type, cancer.Err = item.key, resolved.CancerType, resolved.err
 	cancer.lineage = b.mapping.Definition.Vocabulary.Lineage(cancer.Type)
 	isLoss := read.condition.isUnclear || read.condition.isDenied

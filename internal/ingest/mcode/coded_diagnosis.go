@@ -8,6 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/icd"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // maxICDCodeCount is the number of a Condition's sites, or of its morphologies, above which none is translated.
@@ -62,6 +63,7 @@ func (c *Collector) translateICDCodes(item *resource) codedType {
 		for _, code := range morphologies {
 			code.Site = site
 			cancerType, isCertain := icd.Translate(c.mapping.Definition.Vocabulary, code)
+			c.mapping.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(code.String()), "")
 			results = append(results, codedType{cancerType, isCertain})
 		}
 	}

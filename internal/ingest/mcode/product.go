@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // Medication is the translation of a drug product. Doses share it.
@@ -24,6 +25,8 @@ type Medication struct {
 
 	// unresolvedNames holds an item for each unknown name of a product that another name identifies.
 	unresolvedNames []*review.Item
+	// parts holds the terms of a product with ingredients, and of those.
+	parts []mapping.Term
 	// mayBeAnticancer is false for an unknown name in which nothing suggests an anticancer drug.
 	mayBeAnticancer         bool
 	isLocalForm, isOralForm bool
@@ -37,6 +40,7 @@ var anticancerNamePattern = lazyregexp.New(`(?i)([^c]itinib|[^i]tinib|[ae]nib|ma
 const minDrugWordLength = 6
 
 func (c *Collector) resolveMedication(product mapping.Term) *Medication {
+	c.mapping.RecordText(cohort.ReadingTherapy, product, "")
 	key := newStoredTerm(product)
 	if cached := c.medications[key]; cached != nil {
 		return cached
@@ -85,10 +89,14 @@ func encodeIngredients(ingredients []ingredient) string {
 func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients string) *Medication {
 	key := storedTerm{codes: newStringList(append(slices.Clone(product.Codes), encodedIngredients)), names: newStringList(product.Names)}
 	if cached := c.mixtures[key]; cached != nil {
+		for _, term := range cached.parts {
+			c.mapping.RecordText(cohort.ReadingTherapy, term, "")
+		}
 		return cached
 	}
 	mixture := &Medication{}
 	var names []string
+	parts := []mapping.Term{product}
 	for _, part := range decodeList[ingredient](json.RawMessage(encodedIngredients)) {
 		term := part.ItemCodeableConcept.toTerm()
 		term.Names = appendName(term.Names, part.ItemReference.Display)
@@ -97,7 +105,7 @@ func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients stri
 			continue
 		}
 		resolved := c.resolveMedication(term)
-		names = append(names, resolved.Name)
+		names, parts = append(names, resolved.Name), append(parts, term)
 		// A code without a name can be any excipient. It needs a mapping only if nothing else names the product.
 		if resolved.mayBeAnticancer && (len(resolved.Missing) == 0 || len(term.Names) > 0 || len(product.Codes)+len(product.Names) == 0) {
 			mixture.Drugs = append(mixture.Drugs, slices.DeleteFunc(slices.Clone(resolved.Drugs), func(given timeline.Drug) bool { return slices.Contains(mixture.Drugs, given) })...)
@@ -110,7 +118,7 @@ func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients stri
 		_, isMapped := mapping.Lookup(c.mapping.Drugs, product)
 		knownCount, partCount := len(whole.Drugs)-len(whole.Missing), len(mixture.Drugs)-len(mixture.Missing)
 		if isMapped || knownCount > 0 && knownCount >= partCount || len(mixture.Drugs) == 0 && (whole.mayBeAnticancer && len(product.Names) > 0 || len(names) == 0) {
-			mixture = whole
+			mixture = new(*whole)
 		} else {
 			mixture.isOralForm = whole.isOralForm
 			mixture.Name, mixture.isLocalForm = whole.Name, mixture.isLocalForm || whole.isLocalForm
@@ -118,7 +126,7 @@ func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients stri
 	} else if len(names) == 0 {
 		return nil
 	}
-	c.mixtures[key] = mixture
+	mixture.parts, c.mixtures[key] = parts, mixture
 	return mixture
 }
 

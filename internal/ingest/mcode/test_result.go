@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 const (
@@ -77,6 +78,9 @@ func (c *Collector) readTests(item *resource, method string) content {
 // readTest reads one code and value. statedMethod is the resolved Observation.method, or "".
 func (c *Collector) readTest(item *codedValue, statedMethod string) content {
 	test := c.identifyTest(item.Code)
+	if !test.isResolved {
+		c.mapping.RecordText(cohort.ReadingGenes, item.Code.toTerm(), "")
+	}
 	switch {
 	case test.isIgnored:
 		return content{}
@@ -104,7 +108,9 @@ func (c *Collector) readTest(item *codedValue, statedMethod string) content {
 		r.read.kind, r.read.result.assay = kindMarkerTest, cmp.Or(append(scores, assayStain)...)
 		r.read.result.isVariantTest = test.tested.Variant == "fusion" && !r.read.result.isStain
 	}
-	r.readResult()
+	if r.readResult(); r.read.result.unreadGenes != "" {
+		c.mapping.RecordSymbols(item.getValue().toTerm().Names)
+	}
 	return r.read
 }
 

@@ -1,6 +1,7 @@
 package notation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -39,6 +40,27 @@ func ListMentionedGenes(v *vocabulary.Vocabulary, text string) (genes []string) 
 	return genes
 }
 
+// ListPossibleGenes returns, sorted, the listed genes that text can name: in any letter case, with any punctuation, and with an attached result after a digit.
+func ListPossibleGenes(v *vocabulary.Vocabulary, text string) (genes []string) {
+	parts := splitAlphanumeric(strings.ToUpper(foldCharacters(text)))
+	for start := range parts {
+		for end := start + 1; end <= min(start+maxSymbolPartCount, len(parts)); end++ {
+			word := strings.Join(parts[start:end], "")
+			for length := 2; length <= min(len(word), vocabulary.MaxSymbolLength); length++ {
+				isWhole := length == len(word) || profile.IsDigit(word[length-1]) && !profile.IsDigit(word[length])
+				if symbol := cmp.Or(v.GeneSpellings[word[:length]], v.FoldedGeneSpellings[word[:length]]); isWhole && symbol != "" {
+					genes = append(genes, symbol)
+				}
+			}
+		}
+	}
+	slices.Sort(genes)
+	return slices.Compact(genes)
+}
+
+// maxSymbolPartCount is the number of words into which punctuation can divide a symbol.
+const maxSymbolPartCount = 3
+
 // AliasRecorder finds the aliases that are not built in and that texts use. It is safe for concurrent use, and nil finds none.
 type AliasRecorder struct {
 	// aliases is keyed by the spelling's letters and digits.
@@ -69,10 +91,9 @@ func (r *AliasRecorder) RecordText(text string) {
 	if r == nil {
 		return
 	}
-	const maxPartCount = 3
 	parts := splitAlphanumeric(strings.ToUpper(foldCharacters(text)))
 	for start := range parts {
-		for end := start + 1; end <= min(start+maxPartCount, len(parts)); end++ {
+		for end := start + 1; end <= min(start+maxSymbolPartCount, len(parts)); end++ {
 			word := strings.Join(parts[start:end], "")
 			r.recordPrefixes(word)
 			if strings.ContainsAny(word[:1], "GST") { // germline, somatic or tumor, as in "gBRCA1m"

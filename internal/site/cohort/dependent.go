@@ -18,6 +18,8 @@ type DependentTerms struct {
 	UnknownSymbols []string
 	// DroppedRegimens holds the treatments and unread genes of the courses that were dropped for an unread target.
 	DroppedRegimens []treatment
+	// Readings is for mapping.FindChangedReadings.
+	Readings Readings
 }
 
 // AddUnknownSymbols adds those of symbols that are not listed.

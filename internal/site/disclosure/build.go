@@ -208,7 +208,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 		}
 	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
-	stored.ChangedTerms, stored.ChangedPatientCount = state.source.FindChangedTerms(input.Definition)
+	stored.ChangedTerms, stored.ChangedPatientCount = findChangedTerms(state.source, input.Definition)
 	version, err := finishVersion(context.Background(), stored, &input, previousTable, state)
 	if err != nil {
 		return nil, err

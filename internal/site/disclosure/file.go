@@ -91,7 +91,7 @@ type storedVersion struct {
 	ChangedGeneration uint16
 	// RedefinedGenerations lists the generations whose definition differs from that of the preceding one.
 	RedefinedGenerations []uint16
-	// ChangedTerms and ChangedPatientCount are the results of cohort.Source.FindChangedTerms.
+	// ChangedTerms and ChangedPatientCount are the results of findChangedTerms.
 	ChangedTerms        []string
 	ChangedPatientCount int
 	// Exceptions maps the hashCourses of a matched set to its decision, unless that is

@@ -1,9 +1,13 @@
 package disclosure
 
 import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // UnreadTerms holds the terms of an import that a later vocabulary does not read alike.
@@ -34,6 +38,18 @@ func (v *Version) ListUnreadTerms(definition *definition.Definition) (terms Unre
 		}
 	}
 	return terms, nil
+}
+
+// findChangedTerms returns, sorted, the terms by which an import under next would give other courses
+// than those of source, and an upper bound of the number of patients whom that concerns.
+func findChangedTerms(source *cohort.Source, next *definition.Definition) (terms []string, patientCount int) {
+	terms, patientCount = source.FindChangedTerms(next)
+	if source.DefinitionDigest != next.Digest() {
+		changed, count := mapping.FindChangedReadings(source.DependentTerms.Readings, next)
+		terms, patientCount = append(terms, changed...), patientCount+count
+	}
+	slices.Sort(terms)
+	return slices.Compact(terms), patientCount
 }
 
 // ListChangedTerms returns the export's terms that the version's definition reads otherwise than its import did.
