@@ -112,7 +112,7 @@ func computeStoredExcess(cfg *config.Site, active *definitions.Loaded, registere
 	if err != nil {
 		return 0, err
 	}
-	if !version.CanServe(active.HexDigest) { // The site rebuilds it when it starts, so its packets are unknown.
+	if !version.CanServe(active.HexDigest) || version.HasOtherNames(active.Definition) { // The site rebuilds it when it starts, so its packets are unknown.
 		return evidence.RoundUpToBound(version.PatientCount()), nil
 	}
 	catalogKey, err := pki.ReadCatalogKey(cfg.CredentialsDir)

@@ -71,3 +71,31 @@ func TestStatusNamesUnreadSymbolsUntilNextImport(t *testing.T) {
 		t.Errorf("warnings are %q, expected none", warnings)
 	}
 }
+
+func TestSiteAppliesATreeThatOnlyAddsAHistory(t *testing.T) {
+	t.Parallel()
+	n, path := newTestNetwork(t), filepath.Join(t.TempDir(), "tree.json")
+	activateTree := func(code, history string) testRequest {
+		tree := fmt.Sprintf(`{"TISSUE":{"children":{"LUNG":{"children":{%q:{"name":"Type %s","history":[%s]}}}}}}`, code, code, history)
+		require.NoError(t, os.WriteFile(path, []byte(tree), 0o600))
+		return testRequest{profileKey: code + "|||", definition: n.activateDefinition(&config.Network{OncoTreeFile: path}).ID}
+	}
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	activateTree("LUAD", "")
+	require.Value(n.tryImport(formatCases(20)+"added,ZQXT,IV,1,platinum,PR,\n", versions.ImportOptions{ConfirmChanges: true}))
+	for _, step := range []struct {
+		code, history string
+		isMissing     bool
+	}{{"LUAD", `"ZQXT"`, true}, {"LUAD", "", false}, {"LADC", "", true}, {"LADC", `"LUAD"`, false}} {
+		request := activateTree(step.code, step.history)
+		if step.isMissing {
+			s.waitForProblem("LUAD")
+		} else {
+			s.waitUntilReady()
+		}
+		if reply := n.awaitReply(n.startRequest(request)); (reply.State == evidence.Missing) != step.isMissing || !step.isMissing && reply.Packet.PatientCount < 20 {
+			t.Errorf("%+v: got %+v", step, reply)
+		}
+	}
+}

@@ -81,7 +81,9 @@ func toTerm(text cohort.ExportText) Term { return Term{Names: strings.Split(text
 
 // ListReadings returns the recorded texts with their meanings under networkDefinition, which lacks the aliases of [genes].
 func (m *Mapping) ListReadings(networkDefinition *definition.Definition, maxPatientCount int) cohort.Readings {
-	readings := cohort.Readings{UnrecordedCount: int(m.TextRecorder.unrecordedCount.Load()), MaxPatientCount: maxPatientCount}
+	readings := cohort.Readings{
+		NamesDigest: networkDefinition.Vocabulary.GetNamesDigest(), UnrecordedCount: int(m.TextRecorder.unrecordedCount.Load()), MaxPatientCount: maxPatientCount,
+	}
 	for key, count := range m.TextRecorder.useCounts.Range {
 		if text := key.(cohort.ExportText); !m.isTranslated(text.Kind, toTerm(text)) {
 			readings.Items = append(readings.Items, cohort.Reading{ExportText: text, UseCount: int(count.(*atomic.Int64).Load())})

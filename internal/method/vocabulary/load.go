@@ -56,7 +56,7 @@ func LoadVocabulary(oncoTreeJSON, aliasCSV io.Reader) (*Vocabulary, error) {
 func newVocabulary(cancerTypes map[string]cancerType, aliasesBySymbol map[string][]string) *Vocabulary {
 	v := &Vocabulary{CancerTypes: cancerTypes, GeneSpellings: map[string]string{}, FoldedGeneSpellings: map[string]string{}, AmbiguousAliases: maps.Clone(ambiguousGeneNames)}
 	v.getFingerprints, v.nameCache = sync.OnceValue(v.computeFingerprints), &cancerNameCache{}
-	v.getParentTypes = sync.OnceValue(v.findParentTypes)
+	v.getParentTypes, v.getNamesDigest = sync.OnceValue(v.findParentTypes), sync.OnceValue(v.computeNamesDigest)
 	symbols := slices.Sorted(maps.Keys(aliasesBySymbol))
 	symbolsByAlias := map[string][]string{}
 	for _, symbol := range symbols {

@@ -2,6 +2,10 @@
 package vocabulary
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -15,6 +19,7 @@ type Vocabulary struct {
 	nameCache           *cancerNameCache
 	getFingerprints     func() termFingerprints
 	getParentTypes      func() map[string]bool
+	getNamesDigest      func() string
 }
 
 type cancerType struct {
@@ -37,6 +42,17 @@ func (v *Vocabulary) GetTissue(cancerType string) string {
 
 // GetCancerTypeName returns the full name of a canonical code, or "" for an unknown code.
 func (v *Vocabulary) GetCancerTypeName(code string) string { return v.CancerTypes[code].Name }
+
+// GetNamesDigest returns a hash of the names and retired codes of the cancer types. They decide how an export is read, but not which cases match a profile.
+func (v *Vocabulary) GetNamesDigest() string { return v.getNamesDigest() }
+
+func (v *Vocabulary) computeNamesDigest() string {
+	hash := sha256.New()
+	for _, code := range slices.Sorted(maps.Keys(v.CancerTypes)) {
+		fmt.Fprintf(hash, "%s %q %q\n", code, v.CancerTypes[code].Name, slices.Sorted(slices.Values(v.CancerTypes[code].RetiredCodes)))
+	}
+	return fmt.Sprintf("%.16x", hash.Sum(nil))
+}
 
 type cancerNameCache struct {
 	once  sync.Once

@@ -35,6 +35,8 @@ type Reading struct {
 
 // Readings lets a rebuild repeat the translations of an import under another definition. It is empty after an import of a release that did not record them.
 type Readings struct {
+	// NamesDigest is Vocabulary.GetNamesDigest of the import's definition.
+	NamesDigest string
 	// Items is sorted. It omits the terms that the mapping file translates.
 	Items []Reading
 	// MappedDrugs holds the sorted keys and values of the mapping file's [drugs], which also apply to the parts of a regimen.

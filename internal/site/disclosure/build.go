@@ -233,6 +233,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 	}
 	stored := &storedVersion{
 		DefinitionDigest:    input.Definition.Digest(),
+		NamesDigest:         input.Definition.Vocabulary.GetNamesDigest(),
 		KeyDigest:           deriveKey(input.Key, keyDigestPurpose),
 		Policy:              input.Policy,
 		Withdrawn:           slices.Clone(input.Withdrawn),
@@ -262,7 +263,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 			stored.SectionsGeneration = uint16(len(stored.Numbers))
 		}
 		stored.RedefinedGenerations = slices.Clone(previous.stored.RedefinedGenerations)
-		if !previous.CanServe(stored.DefinitionDigest) {
+		if !previous.CanServe(stored.DefinitionDigest) || previous.HasOtherNames(input.Definition) {
 			stored.RedefinedGenerations = append(stored.RedefinedGenerations, uint16(len(stored.Numbers)))
 		}
 		maps.Copy(stored.WithdrawnSignatures, previous.stored.WithdrawnSignatures)

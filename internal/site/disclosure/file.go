@@ -91,6 +91,8 @@ type storedVersion struct {
 	ChangedGeneration uint16
 	// RedefinedGenerations lists the generations whose definition differs from that of the preceding one.
 	RedefinedGenerations []uint16
+	// NamesDigest is Vocabulary.GetNamesDigest of the definition. It is empty if a release that did not store it built the version.
+	NamesDigest string
 	// ChangedTerms and ChangedPatientCount are the results of findChangedTerms.
 	ChangedTerms        []string
 	ChangedPatientCount int

@@ -44,12 +44,18 @@ func (v *Version) ListUnreadTerms(definition *definition.Definition) (terms Unre
 // than those of source, and an upper bound of the number of patients whom that concerns.
 func findChangedTerms(source *cohort.Source, next *definition.Definition) (terms []string, patientCount int) {
 	terms, patientCount = source.FindChangedTerms(next)
-	if source.DefinitionDigest != next.Digest() {
-		changed, count := mapping.FindChangedReadings(source.DependentTerms.Readings, next)
+	if readings := source.DependentTerms.Readings; source.DefinitionDigest != next.Digest() || readings.NamesDigest != next.Vocabulary.GetNamesDigest() {
+		changed, count := mapping.FindChangedReadings(readings, next)
 		terms, patientCount = append(terms, changed...), patientCount+count
 	}
 	slices.Sort(terms)
 	return slices.Compact(terms), patientCount
+}
+
+// HasOtherNames reports whether v is known to have been built with other names or retired codes of the cancer types than next has.
+// The digest of a definition omits them, so such a version can serve next, but needs a rebuild to read the export as next does.
+func (v *Version) HasOtherNames(next *definition.Definition) bool {
+	return v.stored.NamesDigest != "" && v.stored.NamesDigest != next.Vocabulary.GetNamesDigest()
 }
 
 // ListChangedTerms returns the export's terms that the version's definition reads otherwise than its import did.

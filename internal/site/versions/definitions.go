@@ -46,7 +46,9 @@ func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
 func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Settings, set *definitions.Set, required *definitions.Loaded) (*Loaded, error) {
 	builder := v.WithDefinition(required)
 	loaded, err := v.updatePair(loaded, current, set)
-	if err != nil || loaded.Paired != nil || builder.CanServe(loaded, current) {
+	// Two definitions that differ only in names have one id, so one version serves both, with the names of the active one.
+	hasOtherNames := required == set.Active && loaded.HasOtherNames(required.Definition)
+	if err != nil || loaded.Paired != nil || builder.CanServe(loaded, current) && !hasOtherNames {
 		return loaded, err
 	}
 	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)
@@ -79,7 +81,7 @@ func (v *Store) updatePair(loaded *Loaded, current *control.Settings, set *defin
 		}
 	}
 	canServe := func(newest, earlier *definitions.Loaded) bool {
-		return loaded.CanServe(newest.HexDigest) && paired.CanServe(earlier.HexDigest)
+		return newest.ID != earlier.ID && loaded.CanServe(newest.HexDigest) && paired.CanServe(earlier.HexDigest)
 	}
 	if paired != nil && !canServe(set.Active, set.Other) && !canServe(set.Other, set.Active) {
 		paired = nil

@@ -38,7 +38,7 @@ func (v *Store) readDefinitionFiles() []byte {
 // rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
 func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
 	return v.replaceNewest(ctx, loaded, func(previous *Loaded) (*Loaded, error) {
-		if v.CanServe(previous, current) && !previous.NeedsSections() { // an import applied them first
+		if v.CanServe(previous, current) && !previous.NeedsSections() && !previous.HasOtherNames(v.definition) { // an import applied them first
 			return previous, nil
 		}
 		withdrawn := slices.DeleteFunc(slices.Clone(current.Withdrawn), func(pseudonym uint64) bool {

@@ -1,0 +1,14 @@
+# A new therapy, cancer code or alias left a site's courses uncounted
+
+A model tester found it. After `network define` added a drug, a code or an alias, the rows that the last import had dropped or stored as opaque names
+stayed uncounted. The site counted as heard, and answers suggested a worse therapy with a coverage of 1. A tree that only added a `history` rebuilt no site.
+
+**Cause.** `FindChangedTerms` knew only genes in case files. A definition's digest omits the names and retired codes, which an import and a rebuild both read.
+
+**Fix.** An import records each distinct text with its meaning and a use count, and a rebuild translates the texts again with the same function
+(`mapping/readings.go`). A difference makes the site missing, with bounds that rise by the counts. A version also stores a digest of the names,
+and the site rebuilds when the active definition has another. [The options](../export-readings.md).
+
+**Test.** `TestRebuildHasChangedTermsExactlyIfAnImportDiffers` compares a rebuild with an import of the same export. `TestSiteAppliesATreeThatOnlyAddsAHistory`.
+
+**Cost.** Sites whose exports name an added drug are missing until they import. COST
