@@ -11,4 +11,4 @@ and the site rebuilds when the active definition has another. [The options](../e
 
 **Test.** `TestRebuildHasChangedTermsExactlyIfAnImportDiffers` compares a rebuild with an import of the same export. `TestSiteAppliesATreeThatOnlyAddsAHistory`.
 
-**Cost.** Sites whose exports name an added drug are missing until they import. COST
+**Cost.** Sites whose exports name an added drug are missing until they import. Reading 200,000 case rows took 0.77, 0.89 and 0.91 s, against 0.94, 0.73 and 0.99 s before (`BenchmarkReadCaseFile`, alternating, on 4 busy cores): the difference is within the noise.
