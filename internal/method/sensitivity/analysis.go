@@ -73,7 +73,7 @@ func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, 
 	case isSmallNetwork:
 		return likely, possible
 	case a.leading == 0:
-		return severity{z: max(likely.z, minEscalationZ)}, likely
+		return likely, likely
 	}
 	return severity{z: suggestionZRatio * likely.z}, likely
 }

@@ -26,9 +26,7 @@ const (
 const (
 	// likelyZScale over the square root of the packet count replaces flagZ in the decisions to wait and to ask again.
 	likelyZScale = 2
-	// An escalation waits with at least minEscalationZ, and a suggestion with only suggestionZRatio of the likely one:
-	// a wait often turns the first into a suggestion, and seldom changes the second, which has the flag either way.
-	minEscalationZ   = 0.4
+	// A suggestion waits with only suggestionZRatio of that value, because a wait seldom changes it, and it has the flag otherwise.
 	suggestionZRatio = 0.5
 )
 
