@@ -68,13 +68,13 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	s.prober = &probe.Prober{Name: identity.Name, Mesh: s.mesh}
 	s.relay = relay.New(relay.Options{
 		Store: store, Definition: runtime.Definition, HeldRegions: heldRegions[identity.Region],
-		Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics,
+		Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics, Trace: runtime.Trace,
 	})
 	s.entry = entry.Start(ctx, entry.Options{
 		Store: store, Witnesses: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
 		Catalogs: s.relay.GetHolder(), GetStoreConnectTime: store.GetMajorityConnectTime,
 		Timings: timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
-		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics, Trace: runtime.Trace,
 	})
 	return s
 }

@@ -21,6 +21,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/proxy"
+	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
@@ -49,6 +50,8 @@ type Runtime struct {
 	ReplyDelay func() time.Duration
 	// WrapSiteHandler lets a test observe the messages of a site at a coordinator. It is nil without faults.
 	WrapSiteHandler func(site string, handler transport.Handler) transport.Handler
+	// Trace is nil while the trace of queries is off.
+	Trace *querytrace.Writer
 
 	watchers *networkWatchers
 }
@@ -91,6 +94,14 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 		return err
 	}
 	defer lock.Close()
+	if shared.Trace, err = querytrace.Open(settings.Name); err != nil {
+		return err
+	}
+	defer func() {
+		if err := shared.Trace.Close(); err != nil {
+			shared.Logger.Warn("the trace of queries is incomplete", "error", err)
+		}
+	}()
 	admin, err := startAdminServer(settings.AdminAddress, &shared)
 	if err != nil {
 		return err

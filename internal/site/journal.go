@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/durable"
@@ -17,10 +18,11 @@ import (
 // can report its loss, and paces the commits. The ledger syncs after each Append.
 type auditedJournal struct {
 	ledger.Journal
-	auditLog   *audit.Log
-	pacer      *commitPacer
-	digest     uint64
-	appendTime time.Time
+	auditLog      *audit.Log
+	pacer         *commitPacer
+	totalSyncTime *atomic.Int64
+	digest        uint64
+	appendTime    time.Time
 }
 
 func (j *auditedJournal) Append(frame []byte) error {
@@ -34,6 +36,7 @@ func (j *auditedJournal) Sync() error {
 		now := time.Now()
 		j.auditLog.RecordLedgerFrame(j.appendTime, now, j.digest)
 		j.pacer.startPause(now.Sub(j.appendTime))
+		j.totalSyncTime.Add(int64(now.Sub(j.appendTime)))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
@@ -32,6 +33,9 @@ type responder struct {
 	isSuspended atomic.Bool
 	packets     packetBatch
 	commitPacer commitPacer
+	// trace is nil while the trace of queries is off. totalSyncTime sums the nanoseconds of the ledger's writes and syncs for it.
+	trace         *querytrace.Writer
+	totalSyncTime atomic.Int64
 }
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request) {
@@ -67,16 +71,16 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 	r.metrics.countResults(results)
 	for index, result := range results {
 		if result.outcome == outcomeUnanswered {
-			r.writeReply(writer, requests[index].ID, unavailableMessage)
+			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, unavailableMessage)
 		} else if result.outcome != outcomeReleased {
-			r.writeReply(writer, requests[index].ID, result.entry.getMessage())
+			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, result.entry.getMessage())
 		}
 	}
 	// The goroutine that was woken last runs first. On one processor, a fast commit
 	// therefore ends before the stream's writer starts, and the round's replies share one write.
 	for index, result := range results {
 		if result.outcome == outcomeReleased {
-			r.chargeAndSend(writer, &requests[index], now, cache, result.entry)
+			r.chargeAndSend(r.selectWriter(writer, &requests[index], now), &requests[index], now, cache, result.entry)
 		}
 	}
 }

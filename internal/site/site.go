@@ -159,7 +159,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		return nil, err
 	}
 	s := &site{
-		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay},
+		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay, trace: runtime.Trace},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
 		credentials: runtime.Credentials, pause: pause, processID: rand.Text(), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
 	}
@@ -178,7 +178,8 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile, onCall: s.handleCall,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
-	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog, pacer: &s.commitPacer}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
+	audited := &auditedJournal{Journal: journal, auditLog: auditLog, pacer: &s.commitPacer, totalSyncTime: &s.totalSyncTime}
+	options := ledger.Options{History: history, Journal: audited, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
 	options.SaveCheckpoint = func(checkpoint ledger.Checkpoint) error { return ledger.WriteCheckpoint(cfg.DataDir, checkpoint) }
 	rand.Read(options.Owner[:])
 	s.ledger = ledger.New(options)

@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -44,6 +45,8 @@ type Options struct {
 	Timings      *timing.Recorder
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
+	// Trace is nil while the trace of queries is off.
+	Trace *querytrace.Writer
 }
 
 // Entry connects a Machine to sockets, timers and the store. It implements backend.Backend.

@@ -73,7 +73,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	if q.replies == nil {
 		q.replies = make([]encodedReply, 0, len(q.sites))
 	}
-	previousCount := q.repliedCount
+	previousCount, firstReplyIndex := q.repliedCount, len(q.replies)
 	err := wire.VisitItems(bytes.Clone(response.Items), len(sent.targets)+len(sent.boundTargets), func(position int, kind wire.ItemKind, data []byte) {
 		if position < len(sent.targets) {
 			q.addItem(sent, int(response.RequestIndex), position, kind, data)
@@ -81,6 +81,9 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 			q.sites[sent.boundIndexes[position-len(sent.targets)]].setBound(kind, data)
 		}
 	})
+	if q.trace != nil {
+		q.traceResponse(response, firstReplyIndex, now)
+	}
 	if q.repliedCount > previousCount {
 		q.nextReplyDueAt = now + source.roundInterval + gather.RetransmissionGrace
 	}

@@ -34,6 +34,7 @@ type Query struct {
 	hasCredit, isClosed     bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
+	trace     *queryTrace
 	phaseTimer
 	scatter
 }
@@ -49,6 +50,7 @@ type scatter struct {
 	extraPaths [][]path
 	inbox
 	lateResponses []lateResponse
+	scatterTrace
 
 	startedAt time.Duration
 	// gather is nil until the first round may be over, so that

@@ -61,6 +61,7 @@ func (e *Entry) Submit(clientContext context.Context, submitted backend.Query) (
 		default:
 		}
 	}}
+	e.startTrace(q)
 	if err := callMachine(e, func(now time.Duration) error { return e.machine.Admit(q, now) }); err != nil {
 		return nil, e.failQuery(resultOverloaded, err)
 	}
@@ -169,12 +170,14 @@ func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct
 				q.startPhase(timing.PhaseWait)
 			}
 			timer.Reset(progress.WakeAt - time.Since(e.startedAt) - 1)
+			endSleep := q.trace.startSleep()
 			select {
 			case <-notified:
 			case <-timer.C:
 			case <-ctx.Done():
 				return "", backend.GatherError{Cause: fmt.Errorf("gather: %w", ctx.Err())}
 			}
+			endSleep()
 		}
 	}
 }

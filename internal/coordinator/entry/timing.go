@@ -60,6 +60,9 @@ func (e *Entry) finishQuery(q *Query, record *answer.Record, isCanceled bool) {
 		return now < e.machine.secondPathResumesAt
 	})
 	q.startPhase(timing.PhaseCount)
+	if q.trace != nil {
+		e.Trace.Write(q.buildTraceRecord(record == nil))
+	}
 	result := timing.ResultAnswered
 	if record == nil {
 		result = timing.ResultFailed

@@ -72,6 +72,7 @@ func (m *Machine) reviseWithheld(q *Query, now time.Duration) (isChanged bool) {
 	}
 	if !q.hasSecondRequests {
 		m.SecondRequestQueryCount++
+		q.secondRequestAt = now
 	}
 	demand.Sections = q.Demand.Sections
 	q.hasSecondRequests, q.repeatedBody = true, q.encodeBody(demand)

@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -28,6 +29,8 @@ type Settings struct {
 	SecondPathRate float64
 	// OnUnrequestedReply reports a site's reply to a request that it was not sent.
 	OnUnrequestedReply func(siteName string)
+	// Trace is nil while the trace of queries is off. The machine only writes to it, so it changes no message.
+	Trace *querytrace.Writer
 }
 
 // Machine is the relay's logic. It has no I/O, clock, randomness or goroutine: equal calls cause equal

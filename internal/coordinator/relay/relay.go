@@ -20,6 +20,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -34,6 +35,8 @@ type Options struct {
 	Tuning      config.RelayTuning
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
+	// Trace is nil while the trace of queries is off.
+	Trace *querytrace.Writer
 }
 
 // Relay serves the connections that sites and entries open.
@@ -69,6 +72,7 @@ func New(options Options) *Relay {
 	r.StartRecovery()
 	r.machine = NewMachine(Settings{
 		Definitions: definitions.NewSet(options.Definition), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
+		Trace: options.Trace,
 	})
 	r.timer = time.AfterFunc(Never, func() {
 		now := r.lock()

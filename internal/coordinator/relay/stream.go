@@ -177,6 +177,9 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 		m.recordQueueingDelay(queueingDelay)
 	}
 	if s := m.findScatter(scatterID); s != nil {
+		if m.Trace != nil {
+			m.traceReply(s, source, requestID, now)
+		}
 		m.addReply(s, source, source.getRequest(requestID).position, reply[:min(len(reply), maxReplyBytes)], now)
 	}
 	return nil

@@ -171,6 +171,9 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	if t.Progress != nil {
 		fmt.Fprintln(t.Progress, run.describeUncheckedLatency())
 	}
+	if err := run.writeTrace(); err != nil {
+		return nil, err
+	}
 	// An overloaded cluster still gets its report; every site is then expected in every answer.
 	if rosterAfter, err := recorder.ReadRoster(ctx); err == nil {
 		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter, t.ChangingSites)
