@@ -41,3 +41,24 @@ Of 6,399 answers with figures on those courses, the changes of this entry and of
 
 An earlier run of 500 trials had 5.2% of wrong sets at 150 sites of 1 to 4 cases, with a standard error of 1 point. The final method has 2.9% in 3,000 trials of a new seed.
 On the same trials and among the therapies with 5 courses, the rule for small rows lowered that regime's wrong sets from 2.2% to 1.8%, so most of the difference was the small sample.
+
+## Method 5
+
+Testers then found small rows that [displaced](bugs/bug-small-rows-displace-standard.md) or [vetoed](bugs/bug-small-row-vetoes-standard.md) a standard. [The manual](../docs/method.md#small-rows) has the rules that followed.
+They also raised the escalations where many rare regimens stand beside a standard. These regimes have 20 sites, 3 common therapies and 9 of about 15 courses, in 500 or 1,000 trials.
+x is a rare row's probability of being 2 points ahead of the best row with ten times its courses.
+
+| option | escalations, if one standard is 10 points above all others | escalations; wrong sets, if rare and common ones are drawn alike |
+|---|---|---|
+| method 4 | 78 | 8.8; 2.4 |
+| the rules of order and displacement alone | 85 | 14.8; 2.2 |
+| rare rows count a tenth in Bonferroni's correction | 83 | 14.8; 2.2 |
+| that, and a row with x < 0.2 never competes | 51 | 9.0; 5.2 |
+| the same with x < 0.5 | 49 | 7.8; 13.2 |
+| rows with x < 0.2 are left out only after an escalation, and the answer states 80% (chosen) | 57 | 10.5; 3.8 |
+| the same with x < 0.35; with x < 0.5 | 51; 49 | 8.9; 5.1 and 8.1; 7.0 |
+
+Two attempts broke the flag for missing sites. A completion understates the rate of a therapy that only those sites gave, and its wide interval had made up for that.
+So such a therapy is exempt from the rules. Counting every row with a tenth of the courses as small, whatever its size, lowered the single suggestions among rows of hundreds from 97 to 80%, so it ends at 100 courses.
+
+**Cost.** A rare therapy without a target in the profile needs a larger lead. With 12 of 15 in late lines against 10 of 40 in early ones, at 20 sites, it is missed in 62% of the queries, against 47% before.
