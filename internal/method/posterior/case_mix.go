@@ -24,7 +24,10 @@ func (version5) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit 
 	for index, row := range prior {
 		row[index] = siteShiftVariance + siteVariance
 	}
-	shifts := c.condition(prior).computeShifts(m.therapyShares)
+	conditioned := c.condition(prior)
+	shifts := conditioned.computeShifts(m.therapyShares)
+	// Two therapies meet mostly at the sites that prefer one of them, whose rates have another slope. One step allows for that, and cannot diverge.
+	m.refineShifts(shifts.means, c.slope, conditioned.factor, conditioned.product)
 	shifts.addWeighted(m.newStrataModel(sums, secants, shifts.means).fitShifts(m.therapyShares), 1)
 	for index, mean := range shifts.means {
 		shifts.means[index] = clampLogOdds(mean)
@@ -43,7 +46,7 @@ func (f *shiftFit) addWeighted(term *shiftFit, weight float64) {
 }
 
 // computeSecants returns the strict lower triangle of the differences between the rates in group, divided by those between their log odds. With that
-// slope a linear model is exact both without shifts and where they explain a whole difference. So it needs no iteration, which can diverge.
+// slope a linear model is exact both without shifts and where they explain a whole difference.
 func (m *model) computeSecants(group int) matrix {
 	logOdds, rates, secants := m.logOdds[group], make([]float64, len(m.therapies)), newMatrix(len(m.therapies), len(m.therapies))
 	for first, row := range secants {
@@ -85,7 +88,7 @@ func (c *comparisonModel) condition(prior matrix) *conditionedModel {
 	return m
 }
 
-// computeShifts returns the posterior, centered by shares. It overwrites product.
+// computeShifts returns the posterior, centered by shares. It replaces product by the gains.
 func (m *conditionedModel) computeShifts(shares []float64) *shiftFit {
 	shifts, gains := newShiftFit(len(shares)), m.product
 	meanGain, meanPrior := make([]float64, len(shares)), make([]float64, len(shares))

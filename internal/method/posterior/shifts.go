@@ -86,3 +86,41 @@ func (c *comparisonModel) addNoise(counts []float64, scale float64) {
 		}
 	}
 }
+
+// refineShifts takes one step toward the shifts that explain the scores. factor whitens the residuals, and gains turns them into shifts.
+func (m *model) refineShifts(shifts []float64, slope, factor, gains matrix) {
+	residuals := m.computeResiduals(shifts)
+	for index := range residuals {
+		residuals[index] -= computeDot(slope[index], shifts)
+	}
+	factor.solveLower(residuals)
+	for index, gain := range gains {
+		shifts[index] = clampLogOdds(-computeDot(gain, residuals))
+	}
+}
+
+// computeResiduals returns the scores minus their expected values under shifts.
+func (m *model) computeResiduals(shifts []float64) []float64 {
+	residuals, oddsRatios := make([]float64, len(shifts)), make([]float64, len(shifts))
+	for index, shift := range shifts {
+		oddsRatios[index] = ComputeExp(shift)
+	}
+	for group, sums := range m.groups {
+		rates := m.rates[group]
+		for first, therapy := range m.therapies {
+			residuals[first] += convertToFloat(sums.cells[therapy].score)
+			for second, other := range m.therapies[:first] {
+				weight := convertToFloat(sums.comparisons[getPairIndex(therapy, other)])
+				expected := float64(weight * (scaleOdds(rates[first], oddsRatios[second]) - scaleOdds(rates[second], oddsRatios[first])))
+				residuals[first] -= expected
+				residuals[second] += expected
+			}
+		}
+	}
+	return residuals
+}
+
+func scaleOdds(rate, oddsRatio float64) float64 {
+	scaled := float64(rate * oddsRatio)
+	return scaled / (1 - rate + scaled)
+}

@@ -17,43 +17,10 @@ func (version4) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit 
 	c.factorizeCovariance(priorVariance)
 	shifts, gains := c.computeGains(priorVariance, m.therapyShares)
 	for range iterationCount {
-		residuals := m.computeResiduals(shifts.means)
-		for index := range residuals {
-			residuals[index] -= computeDot(c.slope[index], shifts.means)
-		}
-		c.noise.solveLower(residuals)
-		for index, gain := range gains {
-			shifts.means[index] = clampLogOdds(-computeDot(gain, residuals))
-		}
+		m.refineShifts(shifts.means, c.slope, c.noise, gains)
 	}
 	shifts.completeVariances(priorVariance)
 	return shifts
-}
-
-// computeResiduals returns the scores minus their expected values under shifts.
-func (m *model) computeResiduals(shifts []float64) []float64 {
-	residuals, oddsRatios := make([]float64, len(shifts)), make([]float64, len(shifts))
-	for index, shift := range shifts {
-		oddsRatios[index] = ComputeExp(shift)
-	}
-	for group, sums := range m.groups {
-		rates := m.rates[group]
-		for first, therapy := range m.therapies {
-			residuals[first] += convertToFloat(sums.cells[therapy].score)
-			for second, other := range m.therapies[:first] {
-				weight := convertToFloat(sums.comparisons[getPairIndex(therapy, other)])
-				expected := float64(weight * (scaleOdds(rates[first], oddsRatios[second]) - scaleOdds(rates[second], oddsRatios[first])))
-				residuals[first] -= expected
-				residuals[second] += expected
-			}
-		}
-	}
-	return residuals
-}
-
-func scaleOdds(rate, oddsRatio float64) float64 {
-	scaled := float64(rate * oddsRatio)
-	return scaled / (1 - rate + scaled)
 }
 
 // factorizeCovariance replaces noise by the Cholesky factor of the residuals' covariance under independent shifts of priorVariance.

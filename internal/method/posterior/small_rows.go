@@ -38,7 +38,8 @@ func (version5) selectTherapies(s *selector) Selection {
 	}
 	for therapy := range (s.contestants &^ s.constraints.Exempt).All() {
 		larger := s.findBestLargerRow(1<<therapy, usable&^s.constraints.Followers)
-		if larger < 0 {
+		// Noise can hide most courses of a rival.
+		if larger < 0 || s.Estimates[therapy].CourseCount < MinCourseCount {
 			continue
 		}
 		probability := s.ComputeContrast(therapy, larger).ComputeProbabilityAbove(Margin)

@@ -120,6 +120,16 @@ func TestSiteWithNoiseWeighsNoMoreThanOneWithout(t *testing.T) {
 	requireSet(t, with.ChooseLeadingSet(unconstrained), 0)
 }
 
+// Noise hides the courses of therapies 1 to 3, which does not make them rare.
+func TestRivalsThatNoiseHidesStillCompete(t *testing.T) {
+	packet := newPacket(arm{4, 3}, arm{1, 2}, arm{1, 2}, arm{1, 2})
+	packet.NoiseVariance, packet.Excess, packet.Overlap = 4, nil, nil
+	fit := fitPackets(repeatPacket(6, packet))
+	if requireSet(t, fit.ChooseLeadingSet(unconstrained)); fit.Shown != 1 || fit.Observed != 0b1111 {
+		t.Errorf("Shown = %b and Observed = %b, expected 1 and 1111", fit.Shown, fit.Observed)
+	}
+}
+
 // Each of the ten rare rows has 5 successes in 12 courses.
 func TestManyRareRowsDoNotPreventTheSuggestionOfAStandard(t *testing.T) {
 	var packets []*evidence.Packet
