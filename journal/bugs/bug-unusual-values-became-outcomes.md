@@ -8,7 +8,7 @@ A model tester saw each of these once, or read it in the code, and the tests bel
 | `[outcomes] "-" = "PD"` | it applied to empty cells too, because its key folded to the empty text | a key of only punctuation keeps it |
 | the ids `1000` and `1000.0` | two patients | the export is refused; joining them would change the pseudonyms of a site whose ids all end so |
 | intravesical gemcitabine, or anastrozole without a reason in lung cancer | a next treatment | the route is local, and the drug can have another use |
-| an order 100 days before the dose that refers to it | a course of its own, which failed | the dose dates the order |
+| an order 100 days before its first dose | a course of its own, or a part of the earlier line | the dose dates the order |
 | an unknown radioligand with the type `Radiation Therapy` | it ended no course | its isotope makes it a drug |
 | a download or command output larger than the free space | by the code, it filled the disk of the ledger | the size limit leaves a reserve |
 

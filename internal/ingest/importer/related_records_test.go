@@ -30,6 +30,7 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 		"delayed dose":              {[]fhir.Object{order, omitted.With("request", request), fhir.NewAdministration("2020-05-09", "docetaxel")}, followed + "docetaxel ?SS []"},
 		"ward omits a home drug":    {[]fhir.Object{prescription, fhir.NewAdministration("2020-05-09", "erlotinib").With("status", "not-done")}, followed + "erlotinib ?SS []"},
 		"late first dose":           {[]fhir.Object{order.With("authoredOn", "2020-01-10"), dose.With("request", request)}, followed + "docetaxel ?SS []"},
+		"late dose after a hold":    {[]fhir.Object{order.With("authoredOn", "2020-01-10").With("status", "on-hold"), dose}, followed + "docetaxel ?SS []"},
 		"intravesical dose":         {[]fhir.Object{dose.With("dosage", fhir.Object{"route": fhir.Object{"text": "Intravesical"}})}, alone},
 		"aromatase inhibitor":       {[]fhir.Object{fhir.NewAdministration("2020-05-02", "anastrozole").With("meta", nil)}, "LUAD /1 cisplatin ??S []"},
 		"reason of the order": {[]fhir.Object{

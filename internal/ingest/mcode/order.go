@@ -1,6 +1,7 @@
 package mcode
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -57,13 +58,23 @@ func (b *chartBuilder) inheritFromOrder(item *record, read *content) (reasonSour
 	return order
 }
 
-// dateOrdersByDoses starts an order that has only the day on which it was written with the first administration that refers to it.
+// dateOrdersByDoses starts an order that has only the day on which it was written with its first administration.
+// That refers to it, or else is the next record of its drug, within maxDoseIntervalDayCount.
 func (b *chartBuilder) dateOrdersByDoses() {
-	firstDates := map[string]timeline.Date{} // by the key of an order
-	for _, dose := range b.Doses {
-		if dose.orderKey != "" && dose.Kind == Administered {
-			firstDates[dose.orderKey] = timeline.SelectEarlier(firstDates[dose.orderKey], dose.Start)
+	if !slices.ContainsFunc(b.Doses, func(dose Dose) bool { return dose.IsStartEstimated }) {
+		return
+	}
+	firstDates, previousByDrug := map[string]timeline.Date{}, map[string]*Dose{} // by the key of an order, and of a drug
+	for _, dose := range sortDoses(b.Doses) {
+		orderKey, previous := dose.orderKey, previousByDrug[dose.Medication.Drugs[0].Key]
+		if orderKey == "" && previous != nil && len(previous.Medication.Drugs) == 1 && !previous.canStartOn(dose.Start) &&
+			dose.Start.IsAtOrBefore(previous.Start.AddDays(maxDoseIntervalDayCount)) {
+			orderKey = previous.Key
 		}
+		if orderKey != "" && dose.Kind == Administered {
+			firstDates[orderKey] = timeline.SelectEarlier(firstDates[orderKey], dose.Start)
+		}
+		previousByDrug[dose.Medication.Drugs[0].Key] = dose
 	}
 	for index := range b.Doses {
 		if order := &b.Doses[index]; order.IsStartEstimated && order.Start.IsBefore(firstDates[order.Key]) && !order.End.IsBefore(firstDates[order.Key]) {
@@ -128,17 +139,22 @@ func (c *Chart) FindStopDate(stopped *Dose) timeline.Date {
 	if stopped.End.IsKnown || stopped.Kind == Administered {
 		return stop
 	}
-	var later []*Dose
-	for index := range c.Doses {
-		if dose := &c.Doses[index]; stopped.Start.IsBefore(dose.Start) {
-			later = append(later, dose)
-		}
-	}
-	slices.SortFunc(later, func(a, b *Dose) int { return int(a.Start.First - b.Start.First) })
-	for _, dose := range later {
-		if dose.Kind != Ordered && dose.Medication.hasAnyDrug(stopped.Medication) && !stop.AddDays(maxFirstDoseDelay).IsBefore(dose.Start) {
+	for _, dose := range sortDoses(c.Doses) {
+		if dose.Kind != Ordered && stopped.Start.IsBefore(dose.Start) && dose.Medication.hasAnyDrug(stopped.Medication) && !stop.AddDays(maxFirstDoseDelay).IsBefore(dose.Start) {
 			stop = timeline.SelectLater(stop, timeline.SelectLater(dose.Start, dose.End))
 		}
 	}
 	return stop
+}
+
+// sortDoses returns doses in order of their start. On one day, an order precedes its administration.
+func sortDoses(doses []Dose) []*Dose {
+	sorted := make([]*Dose, len(doses))
+	for index := range doses {
+		sorted[index] = &doses[index]
+	}
+	slices.SortStableFunc(sorted, func(a, b *Dose) int {
+		return cmp.Or(cmp.Compare(a.Start.First, b.Start.First), cmp.Compare(b.Kind, a.Kind))
+	})
+	return sorted
 }
