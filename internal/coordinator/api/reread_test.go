@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,17 @@ func TestReadOfAConsultationEqualsItsSubmission(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestPartsOfAProfileThatAnEarlierReleaseSavedAreFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGatheringFixture(t, func(backend.Query) time.Duration { return 0 })
+		f.expect(200, f.gateway, postConsultation, `{"query_id": "q", "profile": {"cancer_type": "PRAD", "after": "ADT", "therapy_level": "regimen"}}`)
+		exact := f.backend.scattered[slices.IndexFunc(f.backend.scattered, func(query backend.Query) bool { return query.ID == "q" })]
+		exact.Profile.PriorTherapies = []string{"androgen deprivation therapy"} // its parts have endocrine too
+		f.backend.records["q"] = buildRecord(exact)
+		f.expect(200, f.gateway, "GET /v1/queries/q/consultation", "", `"other_level_id"`, `"endpoints"`)
 	})
 }
 

@@ -36,21 +36,6 @@ func (d *Definition) NormalizeReport(input profile.Profile, isKnownGene func(str
 	if err != nil {
 		return profile.Profile{}, err
 	}
-	// A name that one pass adds or omits can change the next pass. Clients send canonical profiles, so the result must be a fixed point.
-	for range maxPriorTherapyPassCount {
-		if canonical, err = d.setPriorTherapies(canonical, input); err != nil || slices.Equal(canonical.PriorTherapies, input.PriorTherapies) {
-			break
-		}
-		input = canonical
-	}
-	return canonical, err
-}
-
-// maxPriorTherapyPassCount bounds the work if the passes do not converge.
-const maxPriorTherapyPassCount = 4
-
-// setPriorTherapies returns canonical with the canonical names of the prior therapies of input.
-func (d *Definition) setPriorTherapies(canonical, input profile.Profile) (_ profile.Profile, err error) {
 	if canonical.PriorTherapies, err = d.normalizePriorTherapies(input, canonical); err != nil {
 		return profile.Profile{}, err
 	}
