@@ -142,6 +142,11 @@ func (l *layout) appendResults(test string, row table.Row, testColumn Column, pa
 	}
 	result := strings.Join(parts, " ")
 	joined := l.joinResult(test, result)
+	// Without a column of results, a described finding is present, and a method only says how it was found.
+	if detected := test + " detected by " + result; !needsResult && result != "" && !l.endsWithGene(test) && !l.isValueOf(Findings, joined) &&
+		l.isValueOf(Findings, test) && l.isValueOf(Findings, detected) && slices.Equal(l.listFindings(test), l.listFindings(detected)) {
+		joined = detected
+	}
 	switch {
 	case input.IsPlaceholder(test) && !hasResult:
 		return test

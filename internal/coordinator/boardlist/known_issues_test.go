@@ -8,7 +8,6 @@ import (
 
 func TestKnownIssueAdjacentColumnBlocksAFinding(t *testing.T) {
 	for name, test := range map[string]struct{ content, expected, wrong string }{
-		"method":        {"Dx,Findings,Method\nLUAD,ALK fusion,FISH", "[detail] Row 2 LUAD|ALK:fusion", "[detail] Row 2 !findings"},
 		"marker column": {"Dx,Findings,ALK result\nLUAD,EGFR,negative", "[marker] " + describeList("Dx,Findings\nLUAD,EGFR mutation; ALK negative"), "[marker] Row 2 !findings"},
 		"second findings column": {
 			"Label,Dx,Mutations,Biomarkers (+/-)\nA,IDC,TP53,HER2+", describeList("Label,Dx,Findings\nA,IDC,TP53 mutation; HER2+"), "A !findings",

@@ -39,3 +39,15 @@ func TestCommaInADoseSeparatesNoTherapies(t *testing.T) {
 	require.Equal(t, fmt.Sprintf("%q", SplitTherapies(text)), `["capecitabine 1,000 mg" "letrozole 2,5 mg" "FOLFOX6" "5-FU"]`)
 	require.Equal(t, fmt.Sprint(newTestParser().ParseRow(Row{CancerType: "COAD", PriorTherapies: text}).Problems), "[]")
 }
+
+func TestRecurrenceAndRiskGroupAreQualifiers(t *testing.T) {
+	for row, expected := range map[Row]string{
+		{CancerType: "GB", Line: "first recurrence"}:              "GB [recurrent]",
+		{CancerType: "CCRCC", Findings: "IMDC intermediate risk"}: "CCRCC [other detail of the diagnosis]",
+	} {
+		result := newTestParser().ParseRow(row)
+		if result.Profile == nil || fmt.Sprint(result.Profile, " ", result.Profile.Qualifiers) != expected {
+			t.Errorf("%+v gives %+v, expected %s", row, result, expected)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func TestRefusalNamesItsCauseAndOffersNoWrongCorrection(t *testing.T) {
 		{Row{CancerType: "LUAD", Findings: "no brain metastases"}, `"BRAIN"`, ""},
 		{Row{CancerType: "GB", Findings: "MGMT methylated, KPS 70"}, "KPS 70 can be ECOG 1 or 2", ""},
 		{Row{CancerType: "GB", ECOG: "KPS 70"}, "KPS 70 can be ECOG 1 or 2", "0-1"},
-		{Row{CancerType: "CCRCC", Findings: "IMDC intermediate risk"}, "is no known statement about the patient", ""},
+		{Row{CancerType: "CCRCC", Findings: "MSKCC intermediate risk"}, "is no known statement about the patient", ""},
 		{Row{CancerType: "LUAD", Findings: "KRAS G12C (mass)"}, `"mass"`, ""},
 		{Row{CancerType: "LUAD", Findings: "EGRF amplifcation"}, `"EGRF"`, "EGFR amplifcation"},
 	} {

@@ -30,6 +30,10 @@ var loadPatientPhrases = sync.OnceValue(func() map[string]patientPhrase {
 	}
 	// Only a query reads these spellings.
 	phrases["relapse"], phrases["recurrence"], phrases["completelyresected"] = phrases["relapsed"], phrases["recurrent"], phrases["resected"]
+	phrases["firstrelapse"], phrases["firstrecurrence"] = phrases["relapsed"], phrases["recurrent"]
+	for _, group := range []string{"favorable", "favourable", "good", "intermediate", "poor"} {
+		phrases["imdc"+group], phrases["imdc"+group+"risk"] = patientPhrase{term: otherDiagnosisTerm}, patientPhrase{term: otherDiagnosisTerm}
+	}
 	return phrases
 })
 
