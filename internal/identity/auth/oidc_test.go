@@ -5,10 +5,13 @@ import (
 	"crypto/rsa"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -228,4 +231,13 @@ func TestIssuedAuditorTokenExcludesAClinicianJWT(t *testing.T) {
 	checkToken(t, auditorToken, nil, authenticator)
 	checkToken(t, signToken(t, provider, nil), ErrNoAccess, authenticator)
 	checkToken(t, signToken(t, provider, jwt.MapClaims{"sub": "u2"}), nil, authenticator)
+}
+
+func TestHAProxyBufferHoldsTheLongestJWT(t *testing.T) {
+	const reservedBytes, otherHeaderBytes = 1024, 4096 // tune.maxrewrite, and a browser's other headers
+	_, setting, _ := strings.Cut(string(require.Value(os.ReadFile("../../../deploy/load-balancer/haproxy.cfg"))), "tune.bufsize")
+	var bufferBytes int
+	if _, err := fmt.Sscan(setting, &bufferBytes); err != nil || bufferBytes < maxJWTLength+reservedBytes+otherHeaderBytes {
+		t.Errorf("tune.bufsize is %d (%v), expected room for a JWT of %d bytes", bufferBytes, err, maxJWTLength)
+	}
 }

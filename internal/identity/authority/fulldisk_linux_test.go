@@ -60,4 +60,15 @@ func TestCommandThatDoesNotFitOnTheDiskChangesNoFile(t *testing.T) {
 			t.Fatalf("after the failed %s the files hold:\n%s\nexpected:\n%s", name, actual, expected)
 		}
 	}
+
+	// A failed write of the registry can have taken effect, so the token files stay. A repeat replaces the void ones.
+	tokenDirectory := t.TempDir()
+	addSites := func() error {
+		_, err := f.AddSites(listSites("late", "north"), tokenDirectory, time.Hour)
+		return err
+	}
+	require.ErrorContains(t, runWithFileSizeLimit(t, maxBytes, addSites), "file too large")
+	require.Value(os.Stat(getTokenPath(tokenDirectory, "late")))
+	require.NoError(t, addSites())
+	require.Value(f.enrol(require.Value(os.ReadFile(getTokenPath(tokenDirectory, "late"))), t.TempDir()))
 }
