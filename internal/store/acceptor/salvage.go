@@ -23,7 +23,10 @@ func (a *Acceptor) Salvage(ctx context.Context, abandoned Storage) (storedCount 
 	isSameStore := a.isSameStore(state.Generations)
 	a.mutex.Unlock()
 	source := &Acceptor{storage: abandoned}
-	restore := source.loadHeader(restoreKey)
+	lossVersion := source.loadHeader(restoreKey).Ballot.Round
+	if len(state.Presumptions) == 0 || lossVersion == 0 { // Otherwise the disk was merging two histories, and holds the report of that.
+		lossVersion++
+	}
 	for logIndex, isAtHead := uint64(0), !isSameStore; !isAtHead && ctx.Err() == nil; {
 		var page []byte
 		page, logIndex, isAtHead = source.readLog(logIndex, salvagePageEntryCount)
@@ -39,10 +42,6 @@ func (a *Acceptor) Salvage(ctx context.Context, abandoned Storage) (storedCount 
 				continue
 			}
 			header, content := source.loadRecord(entry.Key)
-			lossVersion := restore.Ballot.Round
-			if header.logIndex > restore.logIndex { // Otherwise the disk's own version covers the value.
-				lossVersion++
-			}
 			if a.salvageRecord(entry.Key, header, source.decodeValue(entry.Key, header, content), lossVersion) {
 				storedCount++
 			}
