@@ -197,6 +197,13 @@ func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMa
 		}
 	}
 	if rolledBackCount > spareCount && !a.isLossReported() {
-		a.publishLoss(a.directory.restoreVersion+1, highWaterMarks)
+		// Either node can be the one with the lost marks.
+		highest := resize(a.listHighWaterMarks(), len(highWaterMarks), HighWaterMark{})
+		for index, listed := range highWaterMarks {
+			if highest[index].isBelow(listed) {
+				highest[index] = listed
+			}
+		}
+		a.publishLoss(a.directory.restoreVersion+1, highest)
 	}
 }

@@ -44,7 +44,13 @@ type fork struct {
 	rolledBackCount int
 	// survivingValues holds the values on the disks just after the rollback. One is true if a current disk holds it that has reached its peers.
 	survivingValues map[string]bool
-	isFinished      bool
+	// hasOperatorActed is set once the operator has abandoned disks.
+	hasOperatorActed bool
+	// steadyCrashCount is the simulation's crashCount when the late nodes return, or -1 if another node is recovering then.
+	steadyCrashCount int
+	// mergedRestoreVersion is that of kv.RestoreKey when the nodes have first converged. All of them then restart.
+	mergedRestoreVersion  uint64
+	hasMerged, isFinished bool
 }
 
 func (s *simulation) isQuiet() bool { return s.fork != nil && s.fork.isQuiet }
@@ -98,7 +104,13 @@ func (s *simulation) addFork() {
 		s.keyTimeOffset = stopTime - snapshotTime + ticksPerValueKey
 		s.rollBackDisks()
 	})
-	s.schedule(returnTime, func() { s.absentNodes = nil })
+	s.schedule(returnTime, func() {
+		f.steadyCrashCount = s.crashCount
+		if slices.ContainsFunc(s.nodes, func(n *node) bool { return !s.isAbsent(n.index) && (n.acceptor == nil || !n.acceptor.IsRecovered()) }) {
+			f.steadyCrashCount = -1
+		}
+		s.absentNodes = nil
+	})
 	s.schedule(returnTime+200, s.awaitConvergence)
 	s.schedule(1, s.confirmDisks)
 }
@@ -172,10 +184,30 @@ func (s *simulation) awaitConvergence() {
 	}
 	writeCount := countWrites()
 	s.schedule(400, func() {
-		if s.fork.isFinished = isIdle && countWrites() == writeCount; !s.fork.isFinished {
-			s.awaitConvergence()
+		f, hasConverged := s.fork, isIdle && countWrites() == writeCount
+		if f.isFinished = hasConverged && f.hasMerged; f.isFinished {
+			return
 		}
+		if hasConverged {
+			s.restartAfterMerge()
+		}
+		s.awaitConvergence()
 	})
+}
+
+// restartAfterMerge stands for the restarts after `token resume`, which must not report the loss again.
+// A restart during the merge may do so, while the API is still suspended.
+func (s *simulation) restartAfterMerge() {
+	f := s.fork
+	f.hasMerged, f.mergedRestoreVersion = true, s.nodes[0].acceptor.GetRestoreVersion()
+	if f.mergedRestoreVersion > 1 && f.steadyCrashCount == s.crashCount {
+		s.failure = fmt.Errorf("one rollback raised %s to version %d", kv.RestoreKey, f.mergedRestoreVersion)
+	}
+	if f.isFinished = f.mergedRestoreVersion == 0; !f.isFinished {
+		for _, n := range s.nodes {
+			n.crash()
+		}
+	}
 }
 
 // abandonForeignMinority does what the operator does if nodes of two generations keep each other from recovering.
@@ -183,7 +215,7 @@ func (s *simulation) abandonForeignMinority() {
 	isBlocked := false
 	nodesByGeneration := map[int][]*node{}
 	for _, n := range s.nodes {
-		if n.acceptor == nil || s.now < maxDuration/10 {
+		if n.acceptor == nil || s.now < maxDuration/10 || s.fork.hasOperatorActed {
 			return
 		}
 		isBlocked = isBlocked || errors.Is(n.acceptor.CheckRecovered(), acceptor.ErrForeignHistory)
@@ -193,7 +225,7 @@ func (s *simulation) abandonForeignMinority() {
 	for _, generationCount := range slices.Sorted(maps.Keys(nodesByGeneration)) {
 		for _, n := range nodesByGeneration[generationCount] {
 			if isBlocked && n.abandonedDisk == nil && len(nodesByGeneration[generationCount]) <= len(s.nodes)/2 {
-				n.abandonedDisk = n.disk
+				n.abandonedDisk, s.fork.hasOperatorActed = n.disk, true
 				n.startOnEmptyDisk()
 			}
 		}
@@ -293,8 +325,8 @@ func (s *simulation) checkFork() error {
 		return fmt.Errorf("%w: the store served without a value that a disk holds", errUnsafe)
 	case isMissed && restoreVersion == 0:
 		return fmt.Errorf("%w: the store served without a value, and reported no loss", errUnsafe)
-	case restoreVersion > 1:
-		return fmt.Errorf("one rollback raised %s to version %d", kv.RestoreKey, restoreVersion)
+	case restoreVersion != f.mergedRestoreVersion:
+		return fmt.Errorf("a restart after the merge raised %s to version %d", kv.RestoreKey, restoreVersion)
 	}
 	return nil
 }
