@@ -83,4 +83,15 @@ With the variance on both sides, a rare therapy with 12 of 12 no longer beat a c
 
 ## Cost
 
-COST
+A whole decision on the traffic of 400 synthetic sites of up to 6,000 cases, with none missing, took 0.80, 0.75 and 0.73 ms of CPU under method 4, and 0.81, 0.90 and 0.82 under method 5, in alternating runs on a busy machine.
+`BenchmarkDecision` has 400 packets with every therapy, on one core of that machine; one run, before the last two small steps, in ms:
+
+| therapies | groups | lines | Summarize, method 4 → 5 | Fit |
+|---|---|---|---|---|
+| 12 | 1 | 1 | 0.88 → 0.85 | 0.07 → 0.09 |
+| 12 | 1 | 3 | 0.78 → 0.73 | 0.07 → 0.15 |
+| 12 | 3 | 3 | 4.2 → 4.6 | 0.11 → 0.19 |
+| 47 | 1 | 3 | 3.1 → 4.4 | 1.1 → 1.6 |
+| 64 | 8 | 1 | 30 → 48 | 5.7 → 7.1 |
+
+Each block now adds three sums for each pair of its therapies instead of one. With ordinary confounding at 400 sites, single suggestions fell from 63 to 57%, and the first therapy is wrong in 8.2% instead of 5.5%.
