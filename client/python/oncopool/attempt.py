@@ -27,7 +27,7 @@ class Attempt(urllib.request.Request):
             self._is_canceled = True
             if self._socket is not None:
                 with contextlib.suppress(OSError):  # The response has ended.
-                    self._socket.shutdown(socket.SHUT_RDWR)
+                    socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # SSLSocket.shutdown would race with the reading thread.
 
     def create_response(self, connection: socket.socket, *arguments: Any, **options: Any) -> http.client.HTTPResponse:
         """Serves as HTTPConnection.response_class."""
