@@ -2,9 +2,12 @@ package web
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,8 +31,15 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
+// serverTLS has the certificate of package httptest, which is valid for 127.0.0.1.
+var serverTLS *tls.Config
+
 func TestMain(m *testing.M) {
 	config.RaiseNetworkVersion(transport.NewestVersion)
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	// The coordinators reach a provider through the default transport.
+	serverTLS, http.DefaultTransport = donor.TLS, donor.Client().Transport
 	m.Run()
 	browser.Stop()
 }

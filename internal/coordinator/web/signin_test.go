@@ -1,13 +1,16 @@
 package web
 
 import (
+	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,9 +23,14 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
+// startWithProvider serves the provider over TLS if publicURL uses it.
 func startWithProvider(t *testing.T, publicURL string) (*testCoordinator, *mockoidc.MockOIDC) {
-	provider, err := mockoidc.Run()
-	require.NoError(t, err)
+	provider, listener := require.Value(mockoidc.NewServer(nil)), require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	var providerTLS *tls.Config
+	if strings.HasPrefix(publicURL, "https:") {
+		providerTLS, listener = serverTLS, tls.NewListener(listener, serverTLS)
+	}
+	require.NoError(t, provider.Start(listener, providerTLS))
 	t.Cleanup(func() { _ = provider.Server.Close() })
 	require.Value(provider.Keypair.KeyID()) // the mock caches it without a lock
 	secretFile := filepath.Join(t.TempDir(), "secret")
@@ -62,6 +70,23 @@ func TestSignInAndLinksStayAtThePublicURLAfterAFailover(t *testing.T) {
 	b.submitForm()
 	b.waitForText("#permanent-link", publicURL+"/#query=")
 	c.expectSubmittedProfiles("LUAD|EGFR:L858R|| [] []")
+}
+
+func TestSignInOverTLS(t *testing.T) {
+	front := httptest.NewUnstartedServer(nil)
+	publicURL := "https://" + front.Listener.Addr().String()
+	c, provider := startWithProvider(t, publicURL)
+	front.Config.Handler = c.servers[0].Config.Handler
+	front.StartTLS()
+	t.Cleanup(front.Close)
+	require.Equal(t, strings.HasPrefix(provider.Issuer(), "https:"), true)
+	provider.QueueUser(&mockoidc.MockUser{Subject: "u1", Groups: []string{"oncology"}})
+	b := openTab(t, publicURL+"/#cancer_type=LUAD")
+	b.click(".issuers a")
+	b.waitForText(".criteria", "LUAD")
+	b.submitForm()
+	b.waitForText("#permanent-link", publicURL+"/#query=")
+	require.Equal(t, c.listQueries()[0].Principal.Requester(), "north/sso:u1")
 }
 
 func TestOIDCSignInReturnsToPrefilledLink(t *testing.T) {

@@ -31,10 +31,11 @@ func FindExecutable() string {
 	return ""
 }
 
-// startBrowser starts the browser that all tests share. chromedp adds --no-sandbox only for root.
+// startBrowser starts the browser that all tests share. chromedp adds --no-sandbox only for root. It accepts the certificate of package httptest.
 var startBrowser = sync.OnceValue(func() error {
 	allocatorContext, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(FindExecutable()), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
+		chromedp.ExecPath(FindExecutable()), chromedp.DisableGPU, chromedp.IgnoreCertErrors,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
 	browserContext, _ = chromedp.NewContext(allocatorContext)
 	stopBrowser = func() {
 		_ = chromedp.Cancel(browserContext) // stop kills the process if this fails
