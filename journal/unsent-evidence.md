@@ -37,6 +37,27 @@ It found three bugs in the new code: a refusal replaced a withheld packet, and t
 The rows with a rule have 4,000 gathers, and were measured with a prototype. A larger run showed a miss at 0.5, which 1 flags.
 Treating them as needed would have made sites pay for all blocks, which cost an eighth of the limit in two years. Ignoring costly blocks would have made every answer equal, and worse.
 
+## When to wait
+
+The peak saved 17 or 18 needless escalations for `no_clear_benefit` in 60,000 queries. The closing study was run for 120,000 queries on the benchmark's cohorts, and for 30,000 on the twentieth of them that `TestPeakTrafficRarelyWaits` has.
+Cells are the queries that wait, and those needless escalations. P is the number of packets.
+
+| Z of a suggestion; of an escalation | method 4: full | small | method 5: full | small |
+|---|---|---|---|---|
+| 2/√P; 2/√P, as before | 0.47%; 17 | 0.87%; 13 | 0.52%; 10 | 1.09%; 7 |
+| 2/√P; at least 0.5 | 0.60%; 4 | 1.18%; 2 | | |
+| 1/√P; 2/√P | | | 0.48%; 10 | **0.93%; 7** |
+| 1/√P; at least 0.3 | 0.49%; 10 | 0.88%; 8 | 0.55%; 5 | |
+| 1/√P; at least 0.4 | 0.53%; 8 | 0.97%; 4 | **0.60%; 4** | |
+| the same, with a floor that grows with the heard patients up to 10,000 | | | 0.52%; 7 | 1.30%; 4 |
+
+One rule served both under method 4's posterior. Method 5's has more close results, so any floor takes the small cohorts past 1%, where the 99th percentile jumps.
+A floor by the query's own patients did not separate the two, because the waits come from a few popular profiles. The floor therefore applies only in a network whose sites' bounds total 12 million patients.
+That is between the two measured sizes, and nothing between them was measured. Smaller networks keep their needless escalations, at 0.02%.
+Flagged suggestions that all sites would change rise from 137 to 146 in the 120,000 queries. No real cluster was run for this.
+
+Counting withheld packets raises the flag from 9.2 to 10.5% of the answers with figures, and gives it to 2.7% without any fault. Second round trips rise from 0.12 to 0.18%, where the earlier figure is of method 4.
+
 ## Budget
 
 A site of 2,000 patients spends the same points as before in each compared month of the five-year study, up to month 22. The whole study, of six CPU-hours, was not repeated.

@@ -123,7 +123,7 @@ func TestBoundExcessCoversPatientsOfAnUnlistedTherapy(t *testing.T) {
 	s.stop()
 	cases := formatCases(60)
 	for index := range 30 {
-		cases += fmt.Sprintf("added-%d,PAAD,IV,1,gemcitabine,PR,\n", index)
+		cases += fmt.Sprintf("added-%d,PAAD,IV,1,anthracycline,PR,\n", index)
 	}
 	n.importAtStoppedSite(s, cases)
 	require.Equal(t, n.readRegistration().BoundExcess, 32)

@@ -198,7 +198,7 @@ func (m *Machine) startGather(q *Query) {
 		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), RequestDigest: q.RequestDigest, CreatedAt: q.CreatedAt,
 		Profile: q.Profile, Therapies: q.Definition.ListAssessedRows(q.Profile), Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
 		IsSingleStratum: q.Definition.Vocabulary.IsSingleStratum(q.Profile), PatientBlock: q.Definition.Vocabulary.FindPatientBlock(q.Profile),
-		MethodVersion: q.MethodVersion,
+		MethodVersion: q.MethodVersion, NetworkPatientBound: sites.PatientBound,
 	}, q.getBound)
 	q.gather.DuplicatesBySite, q.gather.AreExactCopies = sites.DuplicatesBySite, sites.AreExactCopies
 }

@@ -65,6 +65,8 @@ type Roster struct {
 	SiteTable    *answer.SiteTable
 	// DuplicatesBySite is nil, or follows Sites and lists the indexes of those with nearly the same records.
 	DuplicatesBySite [][]int
+	// PatientBound sums that of Sites.
+	PatientBound int64
 	// DefinitionState is that of the same directory as the registrations.
 	DefinitionState wire.DefinitionState
 
@@ -144,6 +146,10 @@ func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
 		hasOtherSketches = hasOtherSketches || !earlier.GetSketch().Equal(site.GetSketch())
 	}
 	r.Sites = slices.DeleteFunc(r.Sites, func(site *Site) bool { return site.HasLeft })
+	r.PatientBound = 0
+	for _, site := range r.Sites {
+		r.PatientBound += int64(site.PatientBound)
+	}
 	if hasOtherMembers {
 		r.buildIndex()
 	}

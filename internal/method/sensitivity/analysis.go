@@ -35,9 +35,16 @@ type analysis struct {
 	decide              DecideFunc
 }
 
+// Scope describes the answer that is analyzed.
+type Scope struct {
+	MethodVersion int
+	// NetworkPatientBound is 0, or sums the bounds of all patients of the enrolled sites. Only the advice depends on it.
+	NetworkPatientBound int64
+}
+
 // Analyze examines the unsent evidence of sites. fit is the posterior of their packets, and leading the result of decide for a nil completion.
 // contenders holds the therapies that can be suggested or can be rivals.
-func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
+func Analyze(scope Scope, fit *posterior.Posterior, sites []evidence.SiteResult, contenders document.TherapySet, leading []int, decide DecideFunc) Result {
 	unsent := listBounds(sites)
 	if len(unsent.all)+len(unsent.unrefined) == 0 {
 		return Result{}
@@ -47,7 +54,7 @@ func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteR
 	couldChange := a.findsChange(unsent.all, possible)
 	isFlagged := couldChange
 	// Method version 4 records only what the unheard sites could change.
-	if methodVersion < 5 && len(unsent.unheard) < len(unsent.all) {
+	if scope.MethodVersion < 5 && len(unsent.unheard) < len(unsent.all) {
 		isFlagged = a.findsChange(unsent.unheard, possible)
 	}
 	isSparse, pending := a.heard.packetCount < rarePacketCount && sumEffectiveCounts(fit) < sparseCourseCount, unsent.byRecovery[evidence.RecoveryByReply]
@@ -55,7 +62,7 @@ func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteR
 	result.CouldChange = isFlagged || a.findsChange(unsent.unrefined, severity{z: unrefinedZ})
 	result.ShouldWait = isSparse && len(pending) > 0
 	if couldChange || isFlagged {
-		waiting, requesting := a.chooseSeverities(possible, len(sites))
+		waiting, requesting := a.chooseSeverities(possible, len(sites), scope.NetworkPatientBound)
 		result.ShouldWait = result.ShouldWait || a.findsChange(pending, waiting)
 		result.ShedCouldChangeResult = a.findsChange(unsent.byRecovery[evidence.RecoveryByRetry], possible)
 		result.NeedsWithheld = a.findsChange(unsent.byRecovery[evidence.RecoveryByRequest], requesting)
@@ -64,7 +71,7 @@ func Analyze(methodVersion int, fit *posterior.Posterior, sites []evidence.SiteR
 }
 
 // chooseSeverities returns the severities at which a gather of siteCount sites waits for a reply, and at which it asks again. No answer records them.
-func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, requesting severity) {
+func (a *analysis) chooseSeverities(possible severity, siteCount int, networkPatientBound int64) (waiting, requesting severity) {
 	likely := severity{z: likelyZScale / math.Sqrt(a.heard.packetCount)}
 	isSmallNetwork := siteCount <= smallNetworkSiteCount
 	switch {
@@ -72,6 +79,8 @@ func (a *analysis) chooseSeverities(possible severity, siteCount int) (waiting, 
 		return possible, possible
 	case isSmallNetwork:
 		return likely, possible
+	case a.leading == 0 && networkPatientBound >= largeNetworkPatientBound:
+		return severity{z: max(likely.z, minEscalationZ)}, likely
 	case a.leading == 0:
 		return likely, likely
 	}

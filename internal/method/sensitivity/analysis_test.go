@@ -40,7 +40,7 @@ func fitSites(sites []evidence.SiteResult, scope posterior.Scope) *posterior.Pos
 // analyzeSites allows every therapy. It also returns the number of completions.
 func analyzeSites(fit *posterior.Posterior, sites []evidence.SiteResult) (result sensitivity.Result, completionCount int) {
 	constraints := posterior.Constraints{Allowed: ^document.TherapySet(0) >> (document.MaxTherapyCount - len(fit.Estimates))}
-	result = sensitivity.Analyze(5, fit, sites, constraints.Allowed, fit.ChooseLeadingSet(constraints).Therapies, func(c *sensitivity.Completion) []int {
+	result = sensitivity.Analyze(sensitivity.Scope{MethodVersion: 5}, fit, sites, constraints.Allowed, fit.ChooseLeadingSet(constraints).Therapies, func(c *sensitivity.Completion) []int {
 		completionCount++
 		return c.Apply(fit).ChooseLeadingSet(constraints).Therapies
 	})
@@ -88,6 +88,24 @@ func TestThirdBlockOfTheOwnTypeCanChangeTheLeader(t *testing.T) {
 		if expected := blockCount == 2; result.CouldChange != expected {
 			t.Errorf("with %d blocks, CouldChange = %t, expected %t", blockCount, result.CouldChange, expected)
 		}
+	}
+}
+
+func TestLargeNetworkWaitsBeforeMoreEscalations(t *testing.T) {
+	constraints, waitCounts := posterior.Constraints{Allowed: 0b1111}, map[int64]int{}
+	for step := range 100 {
+		sites := drawSites(200, 4, 0.3+0.001*float64(step))
+		fit := fitSites(sites, posterior.Scope{TherapyCount: 4})
+		decide := func(c *sensitivity.Completion) []int { return c.Apply(fit).ChooseLeadingSet(constraints).Therapies }
+		for _, bound := range []int64{2_000_000, 20_000_000} {
+			scope := sensitivity.Scope{MethodVersion: 5, NetworkPatientBound: bound}
+			if leading := decide(nil); len(leading) == 0 && sensitivity.Analyze(scope, fit, sites, constraints.Allowed, leading, decide).ShouldWait {
+				waitCounts[bound]++
+			}
+		}
+	}
+	if waitCounts[20_000_000] <= waitCounts[2_000_000] {
+		t.Errorf("the escalations that wait, by the network's patients, are %v; expected more in the larger network", waitCounts)
 	}
 }
 

@@ -28,6 +28,9 @@ const (
 	likelyZScale = 2
 	// A suggestion waits with only suggestionZRatio of that value, because a wait seldom changes it, and it has the flag otherwise.
 	suggestionZRatio = 0.5
+	// From largeNetworkPatientBound on, so few results are close that an escalation can wait with at least minEscalationZ, and under 1% of the queries still wait.
+	largeNetworkPatientBound = 12_000_000
+	minEscalationZ           = 0.4
 )
 
 // Up to smallNetworkSiteCount enrolled sites, most queries have no late site. An escalation can then afford to wait for

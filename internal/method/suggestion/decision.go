@@ -24,6 +24,8 @@ type Inputs struct {
 	Sites     []evidence.SiteResult
 	Therapies []string
 	Endpoint  string
+	// NetworkPatientBound is that of sensitivity.Scope.
+	NetworkPatientBound int64
 	// SpansTissues reports that the profile has no cancer type.
 	SpansTissues bool
 	Guidance
@@ -77,7 +79,8 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 		decide := func(completion *sensitivity.Completion) []int {
 			return newRules(inputs, r.pool, completion).chooseTherapies().Therapies
 		}
-		analysis = sensitivity.Analyze(inputs.MethodVersion, r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
+		analysis = sensitivity.Analyze(sensitivity.Scope{MethodVersion: inputs.MethodVersion, NetworkPatientBound: inputs.NetworkPatientBound},
+			r.fit, inputs.Sites, contenders, chosen.Therapies, decide)
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
 	} else if inputs.MethodVersion >= MethodVersion5 {
 		failures.IsDecisiveSiteMissing = couldGainFigures

@@ -68,6 +68,7 @@ func (w *workload) newInputs(q *query, methodVersion int) *answer.Inputs {
 	}
 	for index, site := range w.sites {
 		inputs.Sites[index] = evidence.SiteResult{Name: site.Name, Region: site.Region, Reply: q.replies[index]}
+		inputs.NetworkPatientBound += int64(evidence.RoundUpToBound(site.CaseCount))
 	}
 	return inputs
 }
