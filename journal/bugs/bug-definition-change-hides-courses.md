@@ -12,3 +12,4 @@ and the site rebuilds when the active definition has another. [The options](../e
 **Test.** `TestRebuildHasChangedTermsExactlyIfAnImportDiffers` compares a rebuild with an import of the same export. `TestSiteAppliesATreeThatOnlyAddsAHistory`.
 
 **Cost.** Sites whose exports name an added drug are missing until they import. Reading 200,000 case rows took 0.77, 0.89 and 0.91 s, against 0.94, 0.73 and 0.99 s before (`BenchmarkReadCaseFile`, alternating, on 4 busy cores): the difference is within the noise.
+Reading 320,000 synthetic FHIR resources three times took 12.2, 12.3, 12.2 and 12.5 CPU-seconds, against 11.9, 12.1, 11.9 and 11.5 with the recording disabled: about 4% more. The stored size and the rebuild's time were not measured.
