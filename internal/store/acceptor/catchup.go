@@ -158,7 +158,8 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 	}
 	if !canMerge(request.History, a.getHistory()) {
 		// Otherwise a cold start has merged another disk of that node or reported its loss, or a peer has checked the sender's marks.
-		if isFromMember && a.isSilentSincePresumption(request.SenderIndex, request.History.HighWaterMarks) {
+		isEarlier := getGenerationNumber(request.History.Generations) < getGenerationNumber(a.metadata.Generations)
+		if isFromMember && !isEarlier && a.isSilentSincePresumption(request.SenderIndex, request.History.HighWaterMarks) {
 			a.reportAbandonedMember(request.Membership.Members[request.SenderIndex], request)
 		}
 		return a.newForeignReply()

@@ -371,3 +371,13 @@ func TestSimulationFindsDefectsWithForks(t *testing.T) {
 		})
 	}
 }
+
+// In this schedule a delayed pull from before a cold start arrives after it, while a presumption stands.
+func TestPullFromAnEarlierGenerationReportsNoLoss(t *testing.T) {
+	require.NoError(t, runWithFork(61250, noDefect))
+}
+
+// An uninformed client confirms four old disks, and the lost history had a presumption too.
+func TestKnownIssueReturningNodeMissesARollback(t *testing.T) {
+	require.ErrorContains(t, runWithFork(68240, noDefect), "reported no loss")
+}
