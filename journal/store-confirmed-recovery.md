@@ -52,11 +52,17 @@ It rolls back to no state from before a node's first vote. It found these mistak
 | A second presumption of a disk replaced the first, and hid its rollback | 235 |
 | A restart during the merge, or a salvage, raised it again | 5598, 15319 |
 | Any foreign member raised it. A clone or a memory snapshot can be foreign without a loss; the earlier simulations found that | 57 |
+| A delayed pull from before a cold start raised it | 61250 |
+| The disk that claimed last kept a low bound at its peers, which hid its rollback | 68240 |
 | A guard took a covering vector for contact with the new history, but clients spread vectors too | 9490 |
 
 If a disk learned of a generation that another presumed disk predates, the two end up foreign to each other, and the operator must abandon one side. The simulation does that for the minority.
 
-SIMULATION_RESULT
+Seeds 1 to 100,000 then had four failures. Two are the last mistakes above. In seed 77751 the lost history had a presumption too, and the returning node reported nothing, although its answers came back
+(`TestKnownIssueReturningNodeMissesARollback`). In seed 85891 the flag was used while the store was first founded, which founded two stores that only the operator can choose between.
+
+My first check allowed one raise of the suspension for each rollback. About one schedule in 10,000 still raised it twice, when a node restarted during the merge. Suppressing that
+would also suppress a second rollback, so the check now allows it only then, and requires that restarts after the merge raise nothing.
 
 ## Sites as witnesses
 
@@ -82,6 +88,10 @@ Debian 12's cloud kernel 6.1 has no such driver. The only signal is thus the tex
 
 **A probe of the peers before each vote.** A prototype called `probeQuorum` before each prepare and accept.
 
-PROBE_RESULT
+| `BenchmarkWrites` at 200 writes a second, 80 ms between all nodes; one run each on 4 busy cores | p50 | p99 | CPU for each write |
+|---|---|---|---|
+| the earlier release | 85 ms | 114 ms | 4.1 ms |
+| with the recovery rule and the merge of this entry | 84 ms | 109 ms | 3.9 ms |
+| with the probe too | 244 ms | 327 ms | 5.8 ms |
 
 It closes only the case of a surviving client connection. A snapshot from between the probe and the vote has the same inputs as a pause there, and so has the resume beside a bare majority. It was not adopted.

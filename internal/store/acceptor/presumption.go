@@ -127,7 +127,7 @@ func (a *Acceptor) recordPresumptions(sources []collection.Source) {
 	a.mergePresumptions(presumptions)
 }
 
-// extendPresumptions raises each Presumption to the incarnation that its session has claimed since. The caller holds the mutex, and saves the metadata.
+// extendPresumptions raises each Presumption to the incarnation that its session has claimed since. The caller holds the mutex.
 func (a *Acceptor) extendPresumptions() {
 	extended := slices.Clone(a.metadata.Presumptions)
 	for index, grant := range a.metadata.Grants[:min(len(extended), len(a.metadata.Grants))] {
@@ -180,6 +180,7 @@ func (p Presumption) isRefutedBy(listed HighWaterMark) bool {
 // checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex show that too many of the
 // presumed disks were rolled back. The store may then have served without a confirmed write. The caller holds the mutex.
 func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMark) {
+	a.extendPresumptions()
 	presumptions, rolledBackCount, spareCount := a.metadata.Presumptions, 0, 1
 	for index, latest := range presumptions[:min(len(presumptions), len(highWaterMarks))] {
 		// A peer's own high-water mark in a request can include writes that were never durable.

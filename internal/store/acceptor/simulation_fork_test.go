@@ -377,7 +377,12 @@ func TestPullFromAnEarlierGenerationReportsNoLoss(t *testing.T) {
 	require.NoError(t, runWithFork(61250, noDefect))
 }
 
+// In this schedule the fourth disk claims its incarnation only after the others have recovered.
+func TestLateClaimDoesNotHideARollback(t *testing.T) {
+	require.NoError(t, runWithFork(68240, noDefect))
+}
+
 // An uninformed client confirms four old disks, and the lost history had a presumption too.
 func TestKnownIssueReturningNodeMissesARollback(t *testing.T) {
-	require.ErrorContains(t, runWithFork(68240, noDefect), "reported no loss")
+	require.ErrorContains(t, runWithFork(77751, noDefect), "reported no loss")
 }
