@@ -130,3 +130,19 @@ func TestSameExportIsADuplicateUnderOtherImportRules(t *testing.T) {
 		}
 	}
 }
+
+// Both sketches cover the line, which a release can derive from the dates of an export.
+func TestFaultModelSameExportWithOtherLinesIsNoDuplicate(t *testing.T) {
+	site := slices.MaxFunc(listSyntheticSites(*siteCount, *maxCaseCount), func(a, b synth.Site) int { return a.CaseCount - b.CaseCount })
+	var sketches []duplicates.Sketches
+	for _, line := range []int{1, 2} {
+		courses := site.ListCourses(0)
+		for index := range courses {
+			courses[index].Line = line
+		}
+		sketches = append(sketches, ComputeSketches(testKey, groupPatients(courses), vocabulary.BuiltinVocabulary()))
+	}
+	if duplicates.ListDuplicates(sketches, nil) != nil {
+		t.Error("the sites are duplicates, so docs/fault-model.md is outdated")
+	}
+}
