@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -57,16 +58,38 @@ func newGetCommand() *cobra.Command {
 				return writeConsultationTherapyCSV(command.OutOrStdout(), &saved)
 			}
 			return saved.WriteText(command.OutOrStdout())
-		} else if *isTherapyCSV {
-			return writeAnswerTherapyCSV(command.OutOrStdout(), response)
+		} else if *isJSON || *isPackets {
+			return printResponse(command.OutOrStdout(), response, true)
 		}
-		isDocument := *isJSON || *isPackets
-		if err := printResponse(command.OutOrStdout(), response, isDocument); err != nil || isDocument {
+		relaxed, err := readRelaxation(command, apiClient, arguments[0])
+		switch {
+		case err != nil:
+			return err
+		case *isTherapyCSV:
+			return writeAnswerTherapyCSV(command.OutOrStdout(), response, relaxed)
+		case relaxed != "":
+			err = answertext.WritePrintable(command.OutOrStdout(), bytes.NewBufferString(consultation.FormatRelaxedBanner(relaxed)))
+		}
+		if err := errors.Join(err, printResponse(command.OutOrStdout(), response, false)); err != nil {
 			return err
 		}
 		return printFollowUp(command, apiClient, response)
 	}
 	return command
+}
+
+// readRelaxation returns how the profile of queryID differs from the patient's, if it is a broader query or the follow-up of one. Each such id has a colon.
+func readRelaxation(command *cobra.Command, apiClient *client.Client, queryID string) (string, error) {
+	if !strings.Contains(queryID, ":") {
+		return "", nil
+	}
+	response, err := apiClient.GetConsultation(command.Context(), queryID)
+	if err != nil {
+		return "", err
+	}
+	var saved struct{ Exact struct{ Relaxed string } }
+	err = json.Unmarshal(response.Body, &saved)
+	return saved.Exact.Relaxed, err
 }
 
 func printRecentAnswers(command *cobra.Command, apiClient *client.Client, isJSON bool) error {

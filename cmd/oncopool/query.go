@@ -138,7 +138,7 @@ func queryProfile(command *cobra.Command, parser *localParser, query client.Quer
 		return printConsultation(command, parser.apiClient, query, response, options)
 	}
 	if options.isTherapyCSV {
-		return writeAnswerTherapyCSV(command.OutOrStdout(), response)
+		return writeAnswerTherapyCSV(command.OutOrStdout(), response, "")
 	}
 	if err := printResponse(command.OutOrStdout(), response, options.isJSON); err != nil || options.isJSON {
 		return err

@@ -21,13 +21,13 @@ var (
 		[]string{"unranked_reason", "note", "headline", "cautions", "not_matched", "not_read", "follow_up", "error"})
 )
 
-// writeAnswerTherapyCSV writes the rows of the answer in response.
-func writeAnswerTherapyCSV(writer io.Writer, response *client.Response) error {
+// writeAnswerTherapyCSV writes the rows of the answer in response. relaxed is "" unless that is a broader one.
+func writeAnswerTherapyCSV(writer io.Writer, response *client.Response, relaxed string) error {
 	answer, err := response.DecodeAnswer()
 	if err != nil {
 		return err
 	}
-	return writeConsultationTherapyCSV(writer, &consultation.Consultation{Exact: &consultation.Result{Answer: answer, View: answertext.NewView(answer)}})
+	return writeConsultationTherapyCSV(writer, &consultation.Consultation{Exact: &consultation.Result{Answer: answer, View: answertext.NewView(answer), Relaxed: relaxed}})
 }
 
 func writeConsultationTherapyCSV(writer io.Writer, built *consultation.Consultation) error {

@@ -124,7 +124,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	text := &bytes.Buffer{}
 	isFollowedUp := c.isFollowedUp()
 	if c.Exact.Relaxed != "" {
-		text.WriteString(formatRelaxedBanner(c.Exact.Relaxed))
+		text.WriteString(FormatRelaxedBanner(c.Exact.Relaxed))
 	}
 	c.Exact.writeText(text, isFollowedUp)
 	if len(c.Steps) > 0 {
@@ -134,7 +134,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 		fmt.Fprintf(text, "  %s: %s (%s)\n", step.Relaxed, step.Headline, step.QueryID)
 	}
 	if c.Broader != nil {
-		text.WriteString("\n" + formatRelaxedBanner(c.Broader.Relaxed))
+		text.WriteString("\n" + FormatRelaxedBanner(c.Broader.Relaxed))
 		c.Broader.writeText(text, isFollowedUp)
 	}
 	for _, note := range c.Notes {
@@ -144,8 +144,8 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	return answertext.WritePrintable(writer, text)
 }
 
-// formatRelaxedBanner returns the lines that precede a broader answer in a terminal.
-func formatRelaxedBanner(relaxed string) string {
+// FormatRelaxedBanner returns the lines that precede a broader answer in a terminal.
+func FormatRelaxedBanner(relaxed string) string {
 	return "--- Closest evidence, not this patient's exact profile: " + relaxed + " ---\n\n"
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -15,4 +16,14 @@ func TestTextAdvisesNoRetryBesideAPendingFollowUp(t *testing.T) {
 	require.NoError(t, result.WriteText(&text))
 	require.Equal(t, strings.Contains(text.String(), "Follow-up of q: pending"), true)
 	require.Equal(t, strings.Contains(text.String(), "Ask again once the sites are back"), false)
+}
+
+func TestSummaryOfABroadenedConsultationKeepsTheExactAnswersWarnings(t *testing.T) {
+	newWarnedResult := func(warnings ...string) *Result {
+		return &Result{Answer: &client.Answer{}, View: &answertext.AnswerView{Unranked: []answertext.ViewRow{{}}, Warnings: warnings}}
+	}
+	built := &Consultation{Exact: newWarnedResult("shared", "own"), Broader: newWarnedResult("shared")}
+	if cautions := built.buildSummary("q").Cautions; !strings.HasPrefix(cautions, "Warning: shared. For the exact profile: Warning: own.") {
+		t.Errorf("the cautions are %q, expected each warning once", cautions)
+	}
 }

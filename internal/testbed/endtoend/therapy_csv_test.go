@@ -49,4 +49,8 @@ func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
 	require.Equal(t, rows[0], "'=1+1||insufficient_evidence|")
 	require.Equal(t, strings.HasPrefix(rows[1], "'=1+1|") && strings.Contains(rows[1], "any EGFR exon19del"), true)
 	require.Equal(t, fmt.Sprint(readColumns("get monday-2 --all", columns)), fmt.Sprint(readColumns(listCommand, columns)))
+
+	broaderID, relaxed, _ := strings.Cut(readColumns(listCommand, "query_id relaxed")[1], "|")
+	require.Equal(t, readColumns("get "+broaderID, "relaxed")[0], relaxed)
+	require.Equal(t, strings.Contains(s.Run("get "+broaderID+" --cluster cluster"), "not this patient's exact profile: "+relaxed), true)
 }
