@@ -19,8 +19,8 @@ Replies stay as they arrived, and each decision derives its duplicates and refus
 ## The property test
 
 `TestUnsentEvidenceChangesNoAnswerSilently` runs the real demand, site decision, review and gather on 3 to 120 modelled sites. The sites' ledgers and sections are a model, and the tests of `internal/site` check the real ones.
-With `-unsent-networks 15000`, or 60,000 gathers, one answer differed without the flag, and was not rare. One lacked figures because a site was slow; it had two partial duplicates, and was not traced further. No other rule was broken.
-That run preceded the last change of method 5's posterior. It has figures in 65% of its answers, the flag in 23%, and a further request in 23%, because most of its sites are near their limits.
+With `-unsent-networks 15000`, or 60,000 gathers, one answer differed without the flag, and was not rare. One for a rare profile escalated for its coverage because a site was slow; it had two partial duplicates, and was not traced further. No other rule was broken.
+That run has figures in 65% of its answers, the flag in 23%, and a further request in 23%, because most of its sites are near their limits.
 
 Twelve fixes were removed in turn. The test failed for eight, and a test of the gather for each of the other four. It has since gained silent sites and a rule against discarded packets.
 It found three bugs in the new code: a refusal replaced a withheld packet, and twice a site that could not pay hid its late duplicate.
