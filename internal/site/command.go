@@ -122,7 +122,13 @@ func (s *site) executePause(ctx context.Context, command *control.Command, actio
 	s.updateServedMode()
 	waitForMarker := s.startTask("sync the pause marker", pauseTimeout, s.pause.syncMarker)
 	unlogged, _ := s.recordChange(command.Actor, action) // a failing disk must not prevent a pause
-	s.pause.unloggedAction.Store(unlogged)
+	if s.pause.unloggedAction.Store(unlogged); unlogged != nil {
+		waitForEmptyMarker, waitForRow := waitForMarker, s.startTask("add the audit row to the pause marker", diskTimeout, s.pause.syncMarker)
+		waitForMarker = func() error {
+			_ = waitForRow() // The pause needs only the marker.
+			return waitForEmptyMarker()
+		}
+	}
 	err := s.startTask("save the settings", pauseTimeout, func() error {
 		if command.IsOnlyPause() { // reconcile saves a local pause first, so a later enable stays later
 			return s.reconcileWithRetries(ctx, nil)

@@ -227,8 +227,12 @@ func TestFailedFileOperationAndPowerLoss(t *testing.T) {
 		for name, operation := range listFaultedOperations() {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				step := *fileFaultStep
+				if name == "pause without the store" { // It has few operations, and only the disk holds it.
+					step = 1
+				}
 				// The last trial has no fault, so it checks the power loss alone.
-				for index, hasFailed := len(name)%*fileFaultStep, true; hasFailed; index += *fileFaultStep {
+				for index, hasFailed := len(name)%step, true; hasFailed; index += step {
 					t.Run(fmt.Sprint("operation ", index), func(t *testing.T) {
 						hasFailed = false
 						hasFailed = operation.runTrial(t, index)

@@ -13,7 +13,7 @@ import (
 )
 
 // localPause is a pause that the settings in the store do not hold yet. It takes effect in
-// memory, without the disk or the store, and empty marker files carry it through a restart.
+// memory, without the disk or the store, and marker files carry it through a restart.
 type localPause struct {
 	// paths has a marker in credentials_dir too, which survives the loss or rollback of data_dir.
 	paths []string
@@ -21,7 +21,7 @@ type localPause struct {
 	requestCount, savedCount atomic.Uint64
 	// fileMutex orders the marker's creation and removal. It is held across fsync.
 	fileMutex sync.Mutex
-	// unloggedAction is nil, or a pause whose audit row data_dir could not take.
+	// unloggedAction is nil, or a pause whose audit row data_dir could not take. The markers then hold it, and are otherwise empty.
 	unloggedAction atomic.Pointer[control.UnloggedAction]
 }
 
@@ -36,6 +36,10 @@ func loadLocalPause(cfg *config.Site) (*localPause, error) {
 			return nil, err
 		} else if isPaused {
 			pause.requestCount.Store(1)
+			// An empty marker fails to decode, and the pause holds also if its row is unreadable.
+			if action, err := datadir.ReadStateFile[control.UnloggedAction](path); err == nil {
+				pause.unloggedAction.Store(&action)
+			}
 		}
 		pause.paths = append(pause.paths, path)
 	}
@@ -59,6 +63,11 @@ func (p *localPause) syncMarker() error {
 	updateMarker := durable.RemoveMarker
 	if p.isPending() {
 		updateMarker = durable.CreateMarker
+		if action := p.unloggedAction.Load(); action != nil {
+			updateMarker = func(path string) error {
+				return errors.Join(durable.CreateMarker(path), datadir.WriteStateFile(path, *action))
+			}
+		}
 	}
 	// A directory whose disk is blocked must not delay the other one.
 	results := make([]error, len(p.paths))
