@@ -60,6 +60,7 @@ If a disk learned of a generation that another presumed disk predates, the two e
 
 Seeds 1 to 100,000 then had four failures. Two are the last mistakes above. In seed 77751 the lost history had a presumption too, and the returning node reported nothing, although its answers came back
 (`TestKnownIssueReturningNodeMissesARollback`). In seed 85891 the flag was used while the store was first founded, which founded two stores that only the operator can choose between.
+With all fixes, seeds 100,001 to 200,000 had no safety violation, and one more such founding (seed 173677).
 
 My first check allowed one raise of the suspension for each rollback. About one schedule in 10,000 still raised it twice, when a node restarted during the merge. Suppressing that
 would also suppress a second rollback, so the check now allows it only then, and requires that restarts after the merge raise nothing.
