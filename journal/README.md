@@ -9,10 +9,13 @@ A decision is *current* if the code still follows it, although a later entry may
 |---|---|
 | [Method version 4: composition and generic rules](method-version-4.md) | current |
 | [One posterior for the rates and the leading set](posterior.md) | current |
+| [Comparisons only through shared strata](shared-strata.md) | current |
 | [Therapies that only some of the patients could receive](confined-therapies.md) | current |
 | [One analysis of missing sites](missing-sites.md) | current |
+| [One account of unsent evidence](unsent-evidence.md) | current |
 | [Coverage as a bound](coverage-bound.md) | current |
 | [Clinical rules as data](clinical-rules.md) | current |
+| [Histories that leave a failure open, and rows that mix drugs](uncertain-history.md) | current |
 | [Unstated results and broadening](unstated-results.md) | current |
 | [Regimens as rows](regimens.md) | current |
 | [A board trial of regimens](regimen-board-trial.md) | current |
@@ -28,6 +31,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | decision | status |
 |---|---|
 | [The differencing guard](differencing-guard.md) | current |
+| [The guard compares persons](guard-by-person.md) | current |
 | [What the guard loses over five years](guard-erosion.md) | current |
 | [What runs during an import's hold](import-hold.md) | current |
 | [The size of a site's evidence directory](archived-versions.md) | current |
@@ -54,6 +58,7 @@ A decision is *current* if the code still follows it, although a later entry may
 |---|---|
 | [Unresolved terms go to a review file](review-file.md) | current |
 | [Reading hospitals' exports](import.md) | current |
+| [Detecting what a new definition would read differently](export-readings.md) | current |
 | [Courses from drugs and dates](course-derivation.md) | current |
 | [Attributing FHIR facts to a patient, cancer and drug](fhir-attribution.md) | current |
 | [FHIR: a lexicon of known words in place of lists of harmful ones](fhir-lexicon.md) | current |
@@ -84,6 +89,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | decision | status |
 |---|---|
 | [The query path: close on time, two paths, credits](query-path.md) | current |
+| [The backlog of a site](site-backlog.md) | current |
 | [Stragglers and the first half second](stragglers.md) | current |
 | [One path while nothing is lost](adaptive-paths.md) | current |
 | [The cost of a query: wake-ups, cold memory and fsyncs](batching.md) | current |
@@ -149,7 +155,8 @@ A decision is *current* if the code still follows it, although a later entry may
 |---|---|
 | [Store design: a Raft log or one register per key](store-design.md) | current |
 | [The stored form of an answer](stored-record.md) | current |
-| [Recovering the store without a dead node](store-recovery-rule.md) | current |
+| [Recovering the store without a dead node](store-recovery-rule.md) | amended by [store-confirmed-recovery](store-confirmed-recovery.md) |
+| [Evidence for a recovery, and what happens when two histories meet](store-confirmed-recovery.md) | current |
 | [Store requests per answer](store-requests.md) | current |
 | [The latency and size of a save](store-latency.md) | current |
 | [The store's CPU per saved answer](store-cpu.md) | current |
@@ -170,7 +177,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Network version 4: one format revision](network-version-4.md) | current |
 | [What remains for old releases](minimum-network-version.md) | current |
 | [Overlapping releases and live settings](rolling-upgrades.md) | current |
-| [Upgrading a network that has forwarders](upgrade-with-forwarders.md) | current |
+| [Upgrading a network that has forwarders](upgrade-with-forwarders.md) | obsolete: a rolling upgrade starts from network version 4 |
 | [Upgrading the third release by the manual](upgrade-trial.md) | current |
 | [Changing the definition online](online-definitions.md) | current |
 | [Enrolment, renewal and revocation](enrolment-and-revocation.md) | current |
@@ -187,6 +194,7 @@ A decision is *current* if the code still follows it, although a later entry may
 |---|---|
 | [Running hundreds of nodes on one machine](local-cluster.md) | current |
 | [A seeded simulation of the whole cluster](cluster-simulation.md) | current |
+| [Failing each file operation of a site](file-faults.md) | current |
 | [Checking every answer, and what the fault tests found](history-checker.md) | current |
 | [Fault check of the whole release at 400 sites](fault-check-final.md) | current |
 | [Fault and upgrade check of network version 4](fault-check-version-4.md) | current |

@@ -9,7 +9,7 @@ import (
 )
 
 // No host has a fault other than load, so the checker rejects the escalation.
-func TestKnownIssueStarvedRegionCountsAsDown(t *testing.T) {
+func TestFaultModelStarvedRegionCountsAsDown(t *testing.T) {
 	t.Parallel()
 	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
 	violation := c.runScenario(func(driver *task) {
@@ -18,6 +18,27 @@ func TestKnownIssueStarvedRegionCountsAsDown(t *testing.T) {
 			h.slowdown = 1_000_000
 		}
 		c.submitQuery(c.findCoordinator("r003-c0"), c.newQuery(rareIndex))
+		driver.sleep(queryTimeout)
+	})
+	require.ErrorContains(t, violation, "escalates only for lack of healthy sites")
+}
+
+// The site's region has been down, so the entry keeps the site offline for 5 s without a response from there.
+func TestKnownIssueReturnedRegionBehindAFailedPathStaysOffline(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
+	violation := c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		for _, h := range c.listRegionHosts(0) {
+			h.killProcess()
+		}
+		driver.sleep(8 * time.Second)
+		c.setPathCut(0, 1, true)
+		for _, h := range c.listRegionHosts(0) {
+			h.startProcess()
+		}
+		driver.sleep(3 * time.Second)
+		c.submitQuery(c.findCoordinator("r001-c0"), c.newQuery(rareIndex))
 		driver.sleep(queryTimeout)
 	})
 	if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
