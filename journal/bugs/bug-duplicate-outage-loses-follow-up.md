@@ -6,6 +6,6 @@
 
 **Cause.** The answer records one state for each site, and a duplicate never counted as able to return.
 
-**Fix.** A duplicate with uncovered patients is awaited, and a site counts as available if one of its copies is. Listing the site as missing was rejected on paper, because the coverage would count the group twice. The record does not say whether such a duplicate had replied, so its follow-up can stay pending without a cause.
+**Fix.** A duplicate with uncovered patients is awaited, and a site counts as available if one of its copies is. Listing the site as missing was rejected on paper, because the coverage would count the group twice. The first part needs network version 5, whose records say [whether a duplicate had replied](bug-heard-duplicate-holds-follow-up.md).
 
 **Test.** `TestAbsentNearCopyIsAwaited` and `TestReturnOfEitherExactCopyCompletesTheFollowUp` in `internal/coordinator/followup`.

@@ -207,10 +207,14 @@ func selectFullProfile(submitted client.Profile, answer *client.Answer) client.P
 
 // hasUnheardEvidence reports whether answer escalates because of sites that were not heard. Their patients exist, so broadening would hide them.
 func hasUnheardEvidence(answer *client.Answer) bool {
-	couldHaveEnoughSites := len(answer.Included)+len(listUnheardHolders(answer)) >= tally.MinContributingSites
+	holderCount := len(listUnheardHolders(answer))
 	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
 		if reason == "too_few_sites" {
-			return couldHaveEnoughSites
+			return len(answer.Included)+holderCount >= tally.MinContributingSites
+		}
+		// The uncovered patients of a duplicate give this reason too, and no later query counts them.
+		if reason == "decisive_site_missing" && slices.Contains(answer.Reasons, "too_few_patients") {
+			return holderCount > 0
 		}
 		return reason != "too_few_patients" && reason != "no_clear_benefit"
 	})

@@ -65,6 +65,19 @@ func TestMissingThirdHolderEndsTheBroadening(t *testing.T) {
 	}
 }
 
+func TestUncoveredPatientsOfADuplicateDoNotEndTheBroadening(t *testing.T) {
+	for reason, expected := range map[string]string{"paused": "q", "duplicate": "q:parent_type"} {
+		result := buildWithAnswers(t, client.Profile{CancerType: "LUAS"}, func(queryID string) client.Answer {
+			if queryID != "q" {
+				return newSuggestion("taxane", amplePatientCount)
+			}
+			refused := []client.UnheardSite{{Site: "fourth", Reason: reason, MayHoldCases: true}}
+			return client.Answer{Reasons: []string{"decisive_site_missing", "too_few_patients"}, Included: make([]client.IncludedSite, 3), Refused: refused}
+		})
+		require.Equal(t, result.GetClosest().Answer.QueryID, expected)
+	}
+}
+
 func TestClassesDoNotHideAHolderThatTheRegimensLack(t *testing.T) {
 	regimens := &client.Answer{Reasons: []string{"evidence_coverage"}, Missing: []client.UnheardSite{{Site: "holder", Reason: "offline", MayHoldCases: true}}}
 	classes := newSuggestion("taxane", amplePatientCount)

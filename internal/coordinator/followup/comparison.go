@@ -37,14 +37,15 @@ func compareSites(first, later *answer.Record) (changes siteChanges) {
 		}
 		current := &laterSites[laterIndex]
 		isCovered := current.Reason == evidence.ReasonDuplicate && current.Bound == 0
+		hasReplied, wasAbsentCopy := current.IsHeard() || current.IsHeardDuplicate, site.Reason == evidence.ReasonDuplicate && !site.IsHeardDuplicate
 		switch {
-		case current.IsHeard() && (firstGap.hasSite(site.Name) || site.Reason == evidence.ReasonDuplicate):
+		case hasReplied && firstGap.hasSite(site.Name), current.IsHeard() && wasAbsentCopy:
 			changes.returned = append(changes.returned, site.Name)
 		case firstGap.hasSite(site.Name) && isCovered:
 			changes.coveredCount++
 		case firstGap.hasSite(site.Name):
 			changes.absent = append(changes.absent, site.Name)
-		case site.State == evidence.Included && !current.IsHeard() && !isCovered:
+		case site.State == evidence.Included && !hasReplied && !isCovered:
 			changes.lost = append(changes.lost, site.Name)
 		}
 	}

@@ -35,9 +35,12 @@ func (g *gap) hasSite(siteName string) bool {
 	return isFound
 }
 
-// canReturn excludes a refusal for budget, which no return ends. A duplicate with uncovered patients may be absent: its record does not say.
-func canReturn(site *evidence.SiteResult) bool {
-	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused || site.Reason == evidence.ReasonDuplicate && site.Bound > 0
+// canReturn excludes a refusal for budget, which no return ends, and a duplicate that was heard. A record of method version 4 does not say which were, and most are.
+func canReturn(site *evidence.SiteResult, methodVersion int) bool {
+	if site.Reason == evidence.ReasonDuplicate {
+		return site.Bound > 0 && !site.IsHeardDuplicate && methodVersion >= answer.MethodVersion5
+	}
+	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused
 }
 
 // mayPay reports whether a further request may bring the unpaid evidence of site. A record of method version 4 does not say, and a heard site often would.
@@ -58,9 +61,9 @@ func isCoverageLow(failures document.Failures) bool {
 }
 
 // listAbsentSites returns the value of gap.siteNames.
-func listAbsentSites(sites []evidence.SiteResult, failures document.Failures) (names []string) {
+func listAbsentSites(sites []evidence.SiteResult, methodVersion int, failures document.Failures) (names []string) {
 	for index := range sites {
-		if site := &sites[index]; canReturn(site) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
+		if site := &sites[index]; canReturn(site, methodVersion) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
 			names = append(names, site.Name)
 		}
 	}
@@ -72,9 +75,9 @@ func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool)
 	projected := slices.Clone(inputs.Sites)
 	for index := range projected {
 		switch site := &projected[index]; {
-		case canReturn(site) && isAvailable(site.Name) && site.Bound == 0:
+		case canReturn(site, inputs.MethodVersion) && isAvailable(site.Name) && site.Bound == 0:
 			site.Reply = evidence.Reply{State: evidence.Abstained}
-		case (canReturn(site) || mayPay(site, inputs.MethodVersion)) && isAvailable(site.Name):
+		case (canReturn(site, inputs.MethodVersion) || mayPay(site, inputs.MethodVersion)) && isAvailable(site.Name):
 			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.GetMaxPatientCount()}}
 		case site.IsHeard() && !isAvailable(site.Name):
 			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.GetMaxPatientCount()
@@ -88,7 +91,7 @@ func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool)
 func findBlockingSites(first *answer.Record, isAvailable func(siteName string) bool) (names []string, isBlocked bool) {
 	bestCase := projectSites(first.Inputs, isAvailable)
 	failures, areBoundsTight := findFailures(bestCase), first.Decision.SiteCoverage >= document.RequiredSiteCoverage
-	return listAbsentSites(bestCase, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
+	return listAbsentSites(bestCase, first.Inputs.MethodVersion, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
 }
 
 // findGap reads only what a stored record holds.
@@ -98,7 +101,7 @@ func findGap(record *answer.Record) gap {
 		return gap{}
 	}
 	failures := findFailures(sites)
-	siteNames := listAbsentSites(sites, failures)
+	siteNames := listAbsentSites(sites, record.Inputs.MethodVersion, failures)
 	if len(siteNames) == 0 {
 		return gap{}
 	}

@@ -48,9 +48,10 @@ type fakeSite struct {
 	absence evidence.Reason
 	// isTied gives the taxane the response rate of platinum.
 	isTied bool
-	// A site with ReasonDuplicate is offline, and duplicates cover coveredCount of its patients.
-	coveredCount int32
-	duplicates   []string
+	// A site with ReasonDuplicate is offline unless isHeardDuplicate is set, and duplicates cover coveredCount of its patients.
+	coveredCount     int32
+	duplicates       []string
+	isHeardDuplicate bool
 	// isOneStratum makes the therapies comparable within the site.
 	isOneStratum, hasLeft bool
 }
@@ -59,7 +60,7 @@ func (s fakeSite) buildResult(query backend.Query) evidence.SiteResult {
 	if query.Profile.Line != 0 { // no site records lines
 		s.patientCount = 0
 	}
-	result := evidence.SiteResult{Region: "r", ImportedAt: 1e9, Bound: s.patientCount - s.coveredCount}
+	result := evidence.SiteResult{Region: "r", ImportedAt: 1e9, Bound: s.patientCount - s.coveredCount, IsHeardDuplicate: s.isHeardDuplicate}
 	switch {
 	case s.absence == evidence.ReasonPaused || s.absence == evidence.ReasonBudgetExhausted || s.absence == evidence.ReasonDuplicate:
 		result.Reply = evidence.Reply{State: evidence.Refused, Reason: s.absence}
@@ -265,7 +266,7 @@ func (n *network) GetStatus() (status client.NetworkStatus) {
 	defer n.mutex.Unlock()
 	for index, site := range n.sites {
 		status.Sites = append(status.Sites, client.SiteStatus{
-			Name: formatSiteName(index), Online: site.absence != evidence.ReasonOffline && site.absence != evidence.ReasonDuplicate,
+			Name: formatSiteName(index), Online: site.absence != evidence.ReasonOffline && (site.absence != evidence.ReasonDuplicate || site.isHeardDuplicate),
 			Paused: site.absence == evidence.ReasonPaused, Duplicates: site.duplicates,
 		})
 	}

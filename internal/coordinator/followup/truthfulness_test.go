@@ -154,3 +154,42 @@ func TestReturnOfEitherExactCopyCompletesTheFollowUp(t *testing.T) {
 		}
 	})
 }
+
+func TestHeardNearCopyNeedsNoFollowUp(t *testing.T) {
+	runNetwork(t, 1, func(_ *testing.T, n *network) {
+		n.runLocked(func() {
+			n.sites[0] = fakeSite{patientCount: 160, coveredCount: 80, absence: evidence.ReasonDuplicate, isHeardDuplicate: true}
+		})
+		n.submitQuery("q", true)
+		n.expectStateAfterAMinute("q", client.FollowUpNone)
+	})
+}
+
+func TestHeardNearCopyDelaysNoFollowUp(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		for index := range 14 {
+			n.runLocked(func() {
+				n.sites[index] = fakeSite{patientCount: 64, absence: n.sites[index].absence, isTied: index > 3, isOneStratum: true}
+			})
+		}
+		n.runLocked(func() {
+			n.sites[0] = fakeSite{patientCount: 8, absence: evidence.ReasonOffline, isTied: true, isOneStratum: true}
+			n.sites[14] = fakeSite{patientCount: 160, coveredCount: 80, absence: evidence.ReasonDuplicate, isHeardDuplicate: true}
+		})
+		n.submitQuery("q", true)
+		n.setAbsence(evidence.ReasonNone, 0)
+		require.Equal(t, decodeBody[client.Answer](t, n.submitQuery("later", false)).MissingCouldChangeTop, true)
+		if state := n.expectStateAfterAMinute("q", client.FollowUpUnchanged); !strings.HasSuffix(state.Message, "Returned: s00.") {
+			t.Errorf("the message is %q, expected it to name only s00", state.Message)
+		}
+	})
+}
+
+func TestNearCopyThatReturnsAsADuplicateCompletesTheFollowUp(t *testing.T) {
+	runNetwork(t, 1, func(_ *testing.T, n *network) {
+		n.runLocked(func() { n.sites[0] = fakeSite{patientCount: 160, coveredCount: 80, absence: evidence.ReasonDuplicate} })
+		n.submitQuery("q", true)
+		n.runLocked(func() { n.sites[0].coveredCount, n.sites[0].isHeardDuplicate = 160, true })
+		n.expectStateAfterAMinute("q", client.FollowUpChanged)
+	})
+}

@@ -30,23 +30,25 @@ func (q *Query) appendWithheld(buffer []byte) []byte {
 // hasUnsentAccount reports whether q records the unpaid sections of its packets, and which sites would pay.
 func (q *Query) hasUnsentAccount() bool { return q.MethodVersion >= 5 }
 
-// appendUnpayableSites stores what a follow-up needs of evidence.Reply.Retry. It lists the rarer case.
+// appendUnpayableSites lists the sites from which a follow-up gains nothing: those with unpaid evidence that would not pay, and the heard duplicates.
 func (q *Query) appendUnpayableSites(buffer []byte) []byte {
 	var indexes []uint64
 	for index := range q.Sites {
-		if site := &q.Sites[index]; site.IsUnpaid() && site.GetAccount().Recovery == evidence.RecoveryNone {
+		if site := &q.Sites[index]; site.IsUnpaid() && site.GetAccount().Recovery == evidence.RecoveryNone || site.IsHeardDuplicate {
 			indexes = append(indexes, uint64(index))
 		}
 	}
 	return AppendList(buffer, indexes, binary.AppendUvarint)
 }
 
-// setRetries gives evidence.RetryIfDecisive to each site with unpaid evidence that appendUnpayableSites did not list.
+// setRetries gives evidence.RetryIfDecisive to each site with unpaid evidence that appendUnpayableSites did not list, and marks the listed duplicates as heard.
 func (q *Query) setRetries(unpayableIndexes []uint64) {
 	for index := range q.Sites {
-		if site := &q.Sites[index]; site.IsUnpaid() && !slices.Contains(unpayableIndexes, uint64(index)) {
+		site := &q.Sites[index]
+		if site.IsUnpaid() && !slices.Contains(unpayableIndexes, uint64(index)) {
 			site.Retry = evidence.RetryIfDecisive
 		}
+		site.IsHeardDuplicate = site.Reason == evidence.ReasonDuplicate && slices.Contains(unpayableIndexes, uint64(index))
 	}
 }
 

@@ -190,6 +190,8 @@ type SiteResult struct {
 	CanReply bool
 	// IsRequestShed is set if that further request was shed.
 	IsRequestShed bool
+	// IsHeardDuplicate is set for a site with ReasonDuplicate that sent a packet or abstained. A record stores it from method version 5 on.
+	IsHeardDuplicate bool
 }
 
 // IsHeard reports whether the site sent a packet or abstained.

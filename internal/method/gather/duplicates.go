@@ -39,7 +39,7 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 			original, site := &inputs.Sites[other], &resolved.Sites[other]
 			uncoveredCount, canStandFor := countUncoveredPatients(original, &inputs.Sites[index], g.AreExactCopies != nil && g.AreExactCopies(index, other))
 			if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
-				site.Reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}
+				site.Reply, site.IsHeardDuplicate = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}, original.IsHeard()
 				site.Bound, site.CanReply, site.IsRequestShed = uncoveredCount, original.CanReply && uncoveredCount > 0, original.IsRequestShed && uncoveredCount > 0
 				awaitCopy(&resolved.Sites[index], original)
 			}

@@ -67,6 +67,12 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 			t.Errorf("%s: sites %v, coverage %v, waits %v; expected %s, %v, %v",
 				test.name, actual, decision.EvidenceCoverage, decision.ShouldWait, test.expected, test.coverage, test.shouldWait)
 		}
+		for index, site := range record.Inputs.Sites[:len(test.replies)] {
+			hasReplied := test.replies[index] != nil && test.replies[index].State != evidence.Missing
+			if expected := hasReplied && site.Reason == evidence.ReasonDuplicate; site.IsHeardDuplicate != expected {
+				t.Errorf("%s: IsHeardDuplicate of site %d is %v, expected %v", test.name, index, site.IsHeardDuplicate, expected)
+			}
+		}
 		var document client.Answer
 		if err := json.Unmarshal(record.AnswerJSON(), &document); err != nil {
 			t.Fatal(err)
