@@ -20,7 +20,7 @@ from answer_verifier.document import JsonObject, render_json
 from answer_verifier.pooling import compute_variance, round6
 from answer_verifier.version4 import answer as version4
 
-ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer}
+ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
 
 
 def check_packets(document: JsonObject) -> None:

@@ -14,17 +14,18 @@ ADJUSTMENT_NOTE = (
 )
 OFFSET_NOTE = "To protect patients, rates are rounded and have a small random offset, which the intervals allow for."
 PRIVACY_NOTE = "Privacy rules omit some matching patients, also at the sites that were heard. So does a missing outcome."
+UNHEARD_CAVEAT = "Sites that were not heard could change the result."
 
 
 def list_notes(document: JsonObject, has_figures: bool, offset_note: str = OFFSET_NOTE) -> list[str]:
     return [ENDPOINT_NOTES[document["profile"]["endpoint"]], ADJUSTMENT_NOTE, offset_note, PRIVACY_NOTE] if has_figures else [PRIVACY_NOTE]
 
 
-def list_final_caveats(document: JsonObject, could_change: bool, is_suggestion: bool) -> list[str]:
+def list_final_caveats(document: JsonObject, could_change: bool, is_suggestion: bool, change_caveat: str = UNHEARD_CAVEAT) -> list[str]:
     """Return the last sentences of the headline."""
     sentences = []
     if could_change:
-        sentences.append("Sites that were not heard could change the result.")
+        sentences.append(change_caveat)
     if is_suggestion:
         sentences.append("Observed rates are not proof of benefit.")
     for site in document["sites"]:

@@ -26,9 +26,19 @@ def check_withheld(document: JsonObject) -> None:
         raise ValueError("the bounds in withheld total over 5% of the patients in packets")
 
 
+def is_incomplete(packet: JsonObject) -> bool:
+    """Return whether packet lacks a section that the query needs, which is possible from method 5 on."""
+    return not {"blocks", "earlier"}.isdisjoint(packet.get("unpaid_sections", []))
+
+
+def get_packet_bound(packet: JsonObject) -> int:
+    """Return the part of U that packet contributes."""
+    return int(packet.get("unsent_bound", 0) + (packet["patient_count"] if is_incomplete(packet) else 0))
+
+
 def sum_unsent_bounds(document: JsonObject) -> int:
-    """Return the part of U that the outdated packets contribute."""
-    return sum(int(packet.get("unsent_bound", 0)) for packet in document["packets"])
+    """Return the part of U that the outdated and the incomplete packets contribute."""
+    return sum(map(get_packet_bound, document["packets"]))
 
 
 class Coverage:
@@ -37,7 +47,7 @@ class Coverage:
     def __init__(self, document: JsonObject) -> None:
         sites = [site for site in document["sites"] if site.get("reason") != "duplicate"]
         bounds = [get_unheard_bound(document, site) for site in document["sites"]]
-        H: int = sum(packet["patient_count"] for packet in document["packets"])
+        H: int = sum(packet["patient_count"] for packet in document["packets"] if not is_incomplete(packet))
         U = sum(bound + (2**44 if bound >= UNKNOWN_BOUND else 0) for bound in bounds) + sum_unsent_bounds(document)
         self.site = round6(sum(site["state"] in HEARD_STATES for site in sites) / max(len(sites), 1))
         self.evidence = 1 if U == 0 else (20 * H // (H + U)) / 20

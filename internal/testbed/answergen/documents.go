@@ -27,6 +27,13 @@ func drawQuery(seed uint64, index int) (random *rand.Rand, inputs *answer.Inputs
 // DrawRecord returns the record of methodVersion with the given index in the sequence of seed. It draws the results
 // of the clinical rules too, so that a change to those rules changes no record.
 func DrawRecord(methodVersion int, seed uint64, index int) *answer.Record {
+	return drawRecord(methodVersion, seed, index, "generated")
+}
+
+// otherDefinitionRules is the rules_version of a network whose definition no verifier has, so that verify takes the drawn assessments as inputs.
+const otherDefinitionRules = eligibility.RulesVersion + "+0000000000000000"
+
+func drawRecord(methodVersion int, seed uint64, index int, rulesVersion string) *answer.Record {
 	random, inputs, closedBy := drawQuery(seed, index)
 	inputs.MethodVersion = methodVersion
 	inputs.Requester, inputs.Profile.Endpoint = "north/clinician", choose(random, profile.Endpoints[:]...)
@@ -49,7 +56,7 @@ func DrawRecord(methodVersion int, seed uint64, index int) *answer.Record {
 		}
 	}
 	if methodVersion >= suggestion.MethodVersion4 {
-		return answer.NewRecord(inputs, drawVersion4Decision(random, inputs), closedBy)
+		return answer.NewRecord(inputs, drawVersion4Decision(random, inputs, rulesVersion), closedBy)
 	}
 	decision := Decide(inputs, drawAssessments(random, len(inputs.Therapies), index))
 	decision.Warnings = sampleWarnings[:random.IntN(len(sampleWarnings)+1)]
@@ -127,6 +134,6 @@ func drawDocuments(methodVersion int, seed uint64, index int) (answerJSON, packe
 	if methodVersion == version1.MethodVersion {
 		return DrawVersion1Documents(seed, index, index%3)
 	}
-	record := DrawRecord(methodVersion, seed, index)
+	record := drawRecord(methodVersion, seed, index, otherDefinitionRules)
 	return record.AnswerJSON(), record.PacketsJSON()
 }

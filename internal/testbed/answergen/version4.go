@@ -16,7 +16,7 @@ import (
 var blockTypes = []string{"BLADDER", "BONE", "BOWEL", "BRAIN", "BREAST", "KIDNEY", "LIVER", "LUNG", "SKIN", `TYPE_"<é>"`}
 
 // drawVersion4Decision adds what method version 4 records to inputs, and decides with drawn results of the clinical rules.
-func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Decision {
+func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion string) *answer.Decision {
 	// In such a network, the only therapy with figures can have a small share of the patients.
 	if random.IntN(12) == 0 {
 		sparse := DrawInputs(random, Shape{SiteCount: 8, TherapyCount: 12, MaxPatientCount: 6, FilterFactor: 1})
@@ -47,7 +47,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 			markUnpaidSections(inputs.Sites)
 		}
 	}
-	guidance := suggestion.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
+	guidance := suggestion.Guidance{RulesVersion: rulesVersion, IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
 		inputs.Profile.Qualifiers, inputs.Profile.ContextCancerType = []string{"brain metastases"}, "LUAD"
 		guidance.NotMatched, guidance.PatientBlock = []string{"brain metastases", "prior therapy: therapy_2"}, choose(random, blockTypes...)

@@ -13,7 +13,7 @@ func TestVersion4PacketsAreValid(t *testing.T) {
 	for index := range 200 {
 		random, inputs, _ := drawQuery(1, index)
 		inputs.MethodVersion, inputs.Profile.Endpoint = suggestion.MethodVersion4, profile.EndpointAlive
-		drawVersion4Decision(random, inputs)
+		drawVersion4Decision(random, inputs, otherDefinitionRules)
 		for _, packet := range evidence.ListPackets(inputs.Sites) {
 			if err := packet.Validate(); err != nil {
 				t.Fatalf("query %d: %v", index, err)

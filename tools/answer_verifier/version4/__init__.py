@@ -1,1 +1,1 @@
-"""Method version 4, from method-4.md, method-4-posterior.md and method-4-missing-sites.md."""
+"""Method versions 4 and 5, from the pages method-4*.md and method-5*.md. The steps that version 5 replaces have its number in their names."""

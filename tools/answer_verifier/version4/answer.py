@@ -6,7 +6,7 @@ from ..document import ESCALATION_MESSAGE, JsonObject, build_gather_members, bui
 from ..notes import list_notes
 from ..pooling import round_to_step
 from ..status import check_withheld
-from .constants import METHOD
+from .constants import METHODS
 from .decision import Decision, Therapy
 from .figures import Row, build_rows
 from .result import Result
@@ -73,5 +73,5 @@ def build_answer(document: JsonObject) -> JsonObject:
         **build_gather_members(document | {"warnings": warnings}, result.coverage.site, result.coverage.evidence),
         **build_site_members(document, itemgetter("catalog_bound")),
         "withheld_site_count": len(document["withheld"]),
-        "method": METHOD,
+        "method": METHODS[document["method_version"]],
     }

@@ -1,4 +1,4 @@
-"""The sections "Fit and sums" and Decision of method-4.md."""
+"""The sections "Fit and sums" and Decision of method-4.md, and the vetoes of method 5."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -8,7 +8,11 @@ from typing import Protocol
 from ..document import JsonObject
 from .fit import Fit
 from .selection import Selection, Selector
-from .sums import Sums
+from .selection_version5 import SelectorVersion5
+from .sums import Group, Sums
+from .sums_version5 import GroupVersion5
+
+GROUP_TYPES = {4: Group, 5: GroupVersion5}
 
 
 @dataclass
@@ -58,10 +62,11 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
 
 
 class Evidence(Protocol):
-    """What a completion replaces: fit, earlier_fit and share."""
+    """What a completion replaces: fit, earlier_fit and share. heard_fit is fit without the completion."""
 
     document: JsonObject
     fit: Fit
+    heard_fit: Fit
 
     @property
     def earlier_fit(self) -> Fit:
@@ -74,12 +79,15 @@ class Evidence(Protocol):
 class HeardEvidence:
     def __init__(self, document: JsonObject) -> None:
         self.document = document
-        self.fit = Fit(Sums(document, document["packets"]))
+        self.fit = self.heard_fit = self.fit_packets(document["packets"])
+
+    def fit_packets(self, packets: list[JsonObject]) -> Fit:
+        return Fit(Sums(self.document, packets, GROUP_TYPES[self.document["method_version"]]))
 
     @cached_property
     def earlier_fit(self) -> Fit:
         parents = (packet for packet in self.document["packets"] if "earlier" in packet)
-        return Fit(Sums(self.document, [packet["earlier"] | {"noise_variance": packet["noise_variance"]} for packet in parents]))
+        return self.fit_packets([packet["earlier"] | {"noise_variance": packet["noise_variance"]} for packet in parents])
 
     def compute_share(self, count: int, whole: int) -> float:
         return count / whole if count > 0 and whole > 0 else 0
@@ -87,11 +95,17 @@ class HeardEvidence:
 
 @dataclass(frozen=True)
 class Veto:
-    """therapy is the page's NAME, FIRST or MEMBER, and winner its WINNER."""
+    """therapy is the page's NAME, FIRST or MEMBER, winner its WINNER, and verb the word "leads" of its cause."""
 
     kind: str
     therapy: Therapy
     winner: Therapy | None = None
+    verb: str = "leads"
+
+
+def is_clearly_better(fit: Fit, a: int, b: int) -> bool:
+    contrast = fit.compute_contrast(a, b)
+    return contrast.mean - 0.02 > 1.28 * contrast.deviation
 
 
 class Decision:
@@ -116,11 +130,13 @@ class Decision:
         self.selection = Selection()
         self.veto = next(self.generate_count_vetoes(), None)
         if self.veto is None:
-            partners = [companions & self.rankable for companions in self.companions]
-            selection = Selector(evidence.fit, self.rankable, self.targeted, partners).select_leading_set(self.foreign)
+            selection = self.select_set([companions & self.rankable for companions in self.companions])
             self.veto = next(self.generate_set_vetoes(selection.members), None)
             if self.veto is None:
                 self.selection = selection
+
+    def select_set(self, partners: list[set[int]]) -> Selection:
+        return Selector(self.evidence.fit, self.rankable, self.targeted, partners).select_leading_set(self.foreign)
 
     def is_eligible(self, t: Therapy) -> bool:
         if t.standing == "off_target" and t.majority_sufficient:
@@ -164,19 +180,49 @@ class Decision:
                 yield Veto("lone row", ranked[0])
 
     def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:
-        yield from (Veto("objection", self.therapies[m]) for m in members if self.therapies[m].objection)
+        yield from (Veto("objection", self.therapies[m], verb=self.choose_verb(m, members)) for m in members if self.therapies[m].objection)
         if not members or self.evidence.document["profile"]["endpoint"] != "alive_12m":
             return
         if self.targeted and self.targeted.isdisjoint(members):
             yield Veto("displaced target", self.therapies[members[0]])
         for m in members:
-            for w in sorted(self.rankable - {m}):
-                if self.is_winner(w, m):
-                    yield Veto("contradicted", self.therapies[m], self.therapies[w])
+            if winner := self.find_winner(m):
+                yield Veto("contradicted", self.therapies[m], winner, self.choose_verb(m, members))
+
+    def choose_verb(self, m: int, members: tuple[int, ...]) -> str:
+        return "leads"
+
+    def find_winner(self, m: int) -> Therapy | None:
+        return next((self.therapies[w] for w in sorted(self.rankable - {m}) if self.is_winner(w, m)), None)
 
     def is_winner(self, w: int, m: int) -> bool:
         fit = self.evidence.earlier_fit
         if not {w, m} <= fit.shown or w in self.companions[m] or m in self.companions[w]:
             return False
-        contrast = fit.compute_contrast(w, m)
-        return contrast.mean - 0.02 > 1.28 * contrast.deviation
+        return is_clearly_better(fit, w, m)
+
+
+class DecisionVersion5(Decision):
+    def select_set(self, partners: list[set[int]]) -> Selection:
+        fit = self.evidence.fit
+        exempt = self.targeted | {t.index for t in self.therapies if t.required_for} | (fit.observed - self.evidence.heard_fit.observed)
+
+        def select_without(vetoing: set[int]) -> Selection:
+            return SelectorVersion5(fit, self.rankable, self.targeted, partners, exempt, vetoing).select_leading_set(self.foreign)
+
+        objected = {t for t in self.ranked if self.therapies[t].objection}
+        selection = select_without(objected)
+        if self.evidence.document["profile"]["endpoint"] == "alive_12m" and any(map(self.find_winner, selection.members)):
+            return select_without(objected | set(filter(self.find_winner, self.ranked)))
+        return selection
+
+    def choose_verb(self, m: int, members: tuple[int, ...]) -> str:
+        return "leads" if m == members[0] else "is among the leading therapies"
+
+    def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:
+        yield from super().generate_set_vetoes(members)
+        fit = self.evidence.fit
+        for t in (self.therapies[index] for index in sorted(fit.shown - self.eligible)):
+            if members and t.standing == "off_target" and t.unstated_finding and self.evidence.compute_share(fit.courses[t.index], self.patients) > 0.2:
+                if all(is_clearly_better(fit, t.index, m) for m in members):
+                    yield Veto("unstated rival", t)

@@ -4,9 +4,12 @@ from dataclasses import dataclass
 from math import sqrt
 
 from ..pooling import sum_in_order
-from .model import Cells, Effects, Shifts
+from .model import Cells, Effects, estimate_shifts_version4
 from .numerics import Matrix, Vector, build_zero_matrix, dot, expit, limit, logit, normalize_weights, v
+from .shifts_version5 import estimate_shifts_version5
 from .sums import REMAINDER, Classification, Group, Sums
+
+SHIFT_ESTIMATORS = {4: estimate_shifts_version4, 5: estimate_shifts_version5}
 
 
 @dataclass(frozen=True)
@@ -40,7 +43,7 @@ class Fit:
     def __init__(self, sums: Sums) -> None:
         self.sums, self.counts, self.therapies = sums, sums.counts, sums.counts.therapies
         count, classification = len(self.therapies), Classification(self.counts, 0)
-        groups = [group for group in sums.list_complete_groups(classification.used) if any(cell.N > 0 for cell in group.cells)]
+        groups = [group for group in sums.groups.values() if any(cell.N > 0 for cell in group.cells)]
         own_group = next((group for group in groups if group.code == sums.own and group.block_count >= 3), None)
         self.own_type, self.correlation, self.residual = own_group is not None, 0.0, 0.0
         self.rate, self.log_odds, self.prior_variance, self.equivalent = ([0.0] * count for _ in range(4))
@@ -49,7 +52,7 @@ class Fit:
         self.given_in_own = {t for group in groups if group.code == sums.own for t in self.therapies if group.cells[t].N > 0}
         if groups:
             cells = Cells(groups, self.counts)
-            shifts = Shifts(cells, self.counts)
+            shifts = SHIFT_ESTIMATORS[sums.method_version](cells, self.counts)
             self.correlation, self.residual = cells.correlation, shifts.residual
             target = compute_target(cells, own_group)
             self.set_estimates(Effects(cells, shifts), target)

@@ -1,4 +1,4 @@
-"""The analysis of method-4-missing-sites.md."""
+"""The analysis of method-4-missing-sites.md, and its two uses in method-5-unsent-evidence.md."""
 
 from collections.abc import Callable, Iterator
 from copy import copy
@@ -12,8 +12,8 @@ from .decision import Decision
 from .fit import Fit
 from .numerics import logit
 from .sums import Classification
+from .unsent import UnsentEvidence
 
-Z = 2.25
 WORKING_CORRELATION = 0.08
 
 
@@ -53,14 +53,19 @@ class Update:
 
 
 class MissingSites:
-    """The section "What the sites can add", and both kinds of completion. bounds are positive, and not empty."""
+    """The section "What the sites can add", and both kinds of completion. bounds are positive, and not empty.
 
-    def __init__(self, decision: Decision, bounds: list[int]) -> None:
+    are_unrefined gives the analysis that method 5 calls second.
+    """
+
+    def __init__(self, decision: Decision, bounds: list[int], are_unrefined: bool) -> None:
         self.heard, self.fit, self.bounds = decision.evidence, decision.evidence.fit, sorted(bounds, reverse=True)
         self.leading, self.contenders = set(decision.selection.members), decision.rankable | decision.targeted | decision.foreign
         self.packets: list[JsonObject] = self.heard.document["packets"]
         unusual = floor(max(480 / len(self.packets), 6000 / decision.patients))
-        self.unusual = unusual if unusual >= 4 else 0
+        self.unusual = unusual if unusual >= 4 and not are_unrefined else 0
+        self.Z = 1 if are_unrefined else 2.25
+        self.can_add_own_block = self.bounds[0] >= 10 and not are_unrefined
         self.total = sum(bounds)
         self.capacity = sum_in_order(b / compute_design_effect(b, WORKING_CORRELATION) for b in self.bounds)
         self.patient_ratio = self.total / decision.patients
@@ -69,7 +74,7 @@ class MissingSites:
         self.additions = list(map(self.estimate_addition, self.fit.therapies))
 
     def estimate_addition(self, t: int) -> Addition:
-        k = int(shift_count(len(self.bounds) * (self.fit.sites[t] + 0.5) / (len(self.packets) + 1), Z) + 0.5)
+        k = int(shift_count(len(self.bounds) * (self.fit.sites[t] + 0.5) / (len(self.packets) + 1), self.Z) + 0.5)
         prescribed = sum(packet["patient_count"] for packet in self.packets if packet["responders"][t] + packet["non_responders"][t] > 0)
         u = min(self.fit.courses[t] / max(prescribed, 1), 1)
         count = weight = variance = 0.0
@@ -86,13 +91,13 @@ class MissingSites:
             source = Fit(source.sums.copy_with_packets([], len(self.bounds)))
         fit = copy(source)
         fit.rate, fit.log_odds, fit.effective = source.rate.copy(), source.log_odds.copy(), source.effective.copy()
-        fit.set_classification(Classification(fit.counts, update.direction * ceil(Z * fit.counts.noise_deviation * self.noise_ratio)))
+        fit.set_classification(Classification(fit.counts, update.direction * ceil(self.Z * fit.counts.noise_deviation * self.noise_ratio)))
         scale = [self.add_outcomes(fit, t, update) for t in fit.therapies]
         if update.direction >= 0:
             for t in update.raised:
                 self.add_courses(fit, t, update.extra)
         if update.direction == 0:
-            if self.bounds[0] >= 10:
+            if self.can_add_own_block:
                 fit.given_in_own = fit.given_in_own | update.raised
             for t in update.lowered:
                 fit.courses[t] = max(fit.courses[t], 1)
@@ -106,7 +111,7 @@ class MissingSites:
         heard = (equivalent + min(equivalent * min(addition.dispersion, 1), fit.weighted[t])) / 2
         z = e = 0.0
         if t in update.raised or t in update.lowered:
-            z, e = Z * sqrt(addition.dispersion + addition.weight / heard), update.extra
+            z, e = self.Z * sqrt(addition.dispersion + addition.weight / heard), update.extra
         s, f = split_count(addition.weight, rate, -z if t in update.lowered else z, e, self.capacity)
         added = s + f
         r = (heard * rate + s) / (heard + added)
@@ -117,7 +122,7 @@ class MissingSites:
         return sqrt(equivalent / (equivalent + added))
 
     def add_courses(self, fit: Fit, t: int, extra: int) -> None:
-        fit.courses[t] += int(min(shift_count(self.additions[t].count, Z) + extra, self.total) + 0.5)
+        fit.courses[t] += int(min(shift_count(self.additions[t].count, self.Z) + extra, self.total) + 0.5)
         if fit.courses[t] < 5:
             return
         if not self.leading:
@@ -159,7 +164,7 @@ class Completion:
 
     def __init__(self, missing: MissingSites, direction: int, complete_fit: Callable[[Fit], Fit]) -> None:
         self.missing, self.direction, self.complete_fit = missing, direction, complete_fit
-        self.document, self.fit = missing.heard.document, complete_fit(missing.fit)
+        self.document, self.heard_fit, self.fit = missing.heard.document, missing.fit, complete_fit(missing.fit)
 
     @cached_property
     def earlier_fit(self) -> Fit:
@@ -173,7 +178,7 @@ class Completion:
         share = missing.heard.compute_share(count, whole)
         if share == 0 or self.direction == 0:
             return share
-        z = self.direction * Z * sqrt(max(whole * missing.site_ratio, 1))
+        z = self.direction * missing.Z * sqrt(max(whole * missing.site_ratio, 1))
         inside, outside = split_count(whole * missing.patient_ratio, min(share, 1), z, 0, missing.total)
         return (count + inside) / (whole + inside + outside)
 
@@ -194,15 +199,16 @@ def generate_completions(missing: MissingSites) -> Iterator[Completion]:
 
 
 def is_changed_by(decision: Decision, completion: Completion) -> bool:
-    members = Decision(decision.therapies, decision.patients, completion).selection.members
+    members = type(decision)(decision.therapies, decision.patients, completion).selection.members
     return members[0] not in decision.selection.members if members else bool(decision.selection.members)
 
 
-def analyze_missing_sites(decision: Decision, bounds: list[int]) -> tuple[bool, bool]:
+def can_change(decision: Decision, bounds: list[int], are_unrefined: bool) -> bool:
+    return bool(bounds) and any(is_changed_by(decision, completion) for completion in generate_completions(MissingSites(decision, bounds, are_unrefined)))
+
+
+def analyze_missing_sites(decision: Decision, unsent: UnsentEvidence) -> tuple[bool, bool]:
     """Return could_change and decisive."""
-    if not bounds:
-        return False, False
-    missing = MissingSites(decision, bounds)
-    could_change = any(is_changed_by(decision, completion) for completion in generate_completions(missing))
-    is_sparse = len(missing.packets) < 10 and sum_in_order(missing.fit.effective) < 100
-    return could_change, could_change and bool(missing.leading) and is_sparse
+    first, fit = can_change(decision, unsent.bounds, are_unrefined=False), decision.evidence.fit
+    is_sparse = fit.counts.packet_count < 10 and sum_in_order(fit.effective) < 100
+    return first or can_change(decision, unsent.unrefined_bounds, are_unrefined=True), first and bool(decision.selection.members) and is_sparse

@@ -1,5 +1,7 @@
 """The section Model of method-4-posterior.md. The indexes g, i, j and k range over the model's groups and therapies."""
 
+from dataclasses import dataclass
+
 from ..pooling import clamp, sum_in_order
 from .numerics import (
     Cholesky, Matrix, Vector, average_variance, build_zero_matrix, dot, exp, expit, limit, log, logit, normalize_weights, to_real, v,
@@ -20,7 +22,8 @@ class Cells:
         self.group_share = normalize_weights([group.patients for group in groups])
         self.use = normalize_weights([max(counts.exact[t] + counts.noisy[t], 1) for t in self.therapies])
         self.correlation = self.estimate_correlation()
-        self.site_variance = self.correlation / v(dot(self.group_share, group_rate))
+        self.mean_rate = dot(self.group_share, group_rate)
+        self.site_variance = self.correlation / v(self.mean_rate)
         self.m, self.eta = (build_zero_matrix(len(groups), len(self.therapies)) for _ in range(2))
         for g, row in enumerate(self.sums):
             for i, cell in enumerate(row):
@@ -46,67 +49,93 @@ def scale_odds(p: float, odds_ratio: float) -> float:
     return p * odds_ratio / (1 - p + p * odds_ratio)
 
 
-def sum_comparisons(cells: Cells) -> tuple[Matrix, Matrix]:
-    """Return what the groups add to A and to the lower triangle of M."""
+def build_comparison_matrix(cells: Cells, g: int) -> Matrix:
+    """Return the K of group g."""
     T = len(cells.therapies)
-    A, M = build_zero_matrix(T, T), build_zero_matrix(T, T)
-    for group, n, m, eta in zip(cells.groups, cells.n, cells.m, cells.eta):
-        K = build_zero_matrix(T, T)
+    K = build_zero_matrix(T, T)
+    for i, a in enumerate(cells.therapies):
+        for j, b in enumerate(cells.therapies[:i]):
+            K[i][j] = K[j][i] = -to_real(max(cells.groups[g].W[a][b], 0))
+    for i in range(T):
+        K[i][i] = sum_in_order(-K[i][j] for j in range(T) if j != i)
+    return K
+
+
+def compute_information_total(cells: Cells, g: int, K: Matrix) -> float:
+    """Return the x of group g."""
+    n, variances, diagonal = cells.n[g], [v(expit(element)) for element in cells.eta[g]], [row[i] for i, row in enumerate(K)]
+    return max(dot(n, variances), dot(diagonal, variances) / (sum_in_order(diagonal) + 0.01) * sum_in_order(n))
+
+
+def add_comparison_noise(M: Matrix, cells: Cells, g: int, K: Matrix) -> None:
+    """Add the terms of group g to the lower triangle of M."""
+    bounds = [sum_in_order([0.01, *(element * element / (K[j][j] + 0.01) for j, element in enumerate(row))]) for row in K]
+    d = [0.95 / max(count, bound) for count, bound in zip(cells.n[g], bounds)]
+    variance = compute_information_total(cells, g, K) / sum_in_order(cells.m[g])
+    for i, row in enumerate(K):
+        weighted = [element * weight for element, weight in zip(row, d)]
+        for j in range(i + 1):
+            M[i][j] += variance * (row[j] - dot(weighted, K[j]))
+
+
+def compute_kappa(cells: Cells, counts: Counts, y: float) -> float:
+    eta = cells.eta[0]
+    x = sum_in_order(eta) / len(eta)
+    spread = max(dot(eta, eta) / len(eta) - x * x, 0)
+    return y - counts.uncompared / counts.patients * max(y - 0.35 * spread, 0)
+
+
+def refine_shifts(cells: Cells, shifts: Vector, A: Matrix, L: Cholesky, gain: Matrix) -> Vector:
+    """Return b after one pass of the loop that starts with b = shifts."""
+    D, odds_ratios = [0.0] * len(shifts), list(map(exp, shifts))
+    for group, p in zip(cells.groups, cells.p):
         for i, a in enumerate(cells.therapies):
+            D[i] += to_real(group.cells[a].U)
             for j, b in enumerate(cells.therapies[:i]):
-                K[i][j] = K[j][i] = -to_real(max(group.W[a][b], 0))
-        for i in range(T):
-            K[i][i] = sum_in_order(-K[i][j] for j in range(T) if j != i)
-        variances, diagonal = [v(expit(element)) for element in eta], [K[i][i] for i in range(T)]
-        x = max(dot(n, variances), dot(diagonal, variances) / (sum_in_order(diagonal) + 0.01) * sum_in_order(n))
-        bounds = [sum_in_order([0.01, *(row[j] * row[j] / (K[j][j] + 0.01) for j in range(T))]) for row in K]
-        d = [0.95 / max(count, bound) for count, bound in zip(n, bounds)]
-        slope, variance = x / sum_in_order(n), x / sum_in_order(m)
-        for i in range(T):
-            weighted = [element * weight for element, weight in zip(K[i], d)]
-            for j in range(T):
-                A[i][j] += slope * K[i][j]
-            for j in range(i + 1):
-                M[i][j] += variance * (K[i][j] - dot(weighted, K[j]))
-    return A, M
+                x = to_real(group.W[a][b]) * (scale_odds(p[i], odds_ratios[j]) - scale_odds(p[j], odds_ratios[i]))
+                D[i] -= x
+                D[j] += x
+    y = L.solve_lower([element - dot(row, shifts) for element, row in zip(D, A)])
+    return [limit(-dot(row, y)) for row in gain]
 
 
+def compute_residual_variances(b: Vector) -> tuple[float, Vector]:
+    """Return residual, and the x*x that each H[i][i] gains."""
+    excesses = (2 * max(abs(shift) - 1, 0) for shift in b)
+    return 0.1225 * dot(b, b) / len(b), [x * x for x in excesses]
+
+
+@dataclass(frozen=True)
 class Shifts:
-    """The section Shifts: the shifts b, and the lower triangle H of their covariance."""
+    """The shifts b, and the lower triangle H of their covariance."""
 
-    def __init__(self, cells: Cells, counts: Counts) -> None:
-        T, use, eta = len(cells.therapies), cells.use, cells.eta[0]
-        x = sum_in_order(eta) / T
-        spread, y = max(dot(eta, eta) / T - x * x, 0), 0.3 + cells.site_variance
-        kappa = y - counts.uncompared / counts.patients * max(y - 0.35 * spread, 0)
-        A, M = sum_comparisons(cells)
-        for i in range(T):
-            for j in range(i + 1):
-                M[i][j] += kappa * dot(A[i], A[j])
-            M[i][i] += 0.01
-        L, averages, concentration = Cholesky(M, 0.01), [dot(use, row) for row in A], dot(use, use)
-        gain = [L.solve_lower([kappa * (element - average) for element, average in zip(row, averages)]) for row in A]
-        self.H = [[kappa * (concentration - use[i] - use[j]) - dot(gain[i], gain[j]) for j in range(i + 1)] for i in range(T)]
-        self.b = [0.0] * T
-        for _ in range(3):
-            solution = L.solve_lower([element - dot(row, self.b) for element, row in zip(self.compute_discrepancies(cells), A)])
-            self.b = [limit(-dot(row, solution)) for row in gain]
-        self.residual = 0.1225 * dot(self.b, self.b) / T
-        for i in range(T):
-            x = 2 * max(abs(self.b[i]) - 1, 0)
-            self.H[i][i] += kappa + self.residual + x * x
+    b: Vector
+    H: Matrix
+    residual: float
 
-    def compute_discrepancies(self, cells: Cells) -> Vector:
-        """Return D at the current b."""
-        D, odds_ratios = [0.0] * len(self.b), list(map(exp, self.b))
-        for group, p in zip(cells.groups, cells.p):
-            for i, a in enumerate(cells.therapies):
-                D[i] += to_real(group.cells[a].U)
-                for j, b in enumerate(cells.therapies[:i]):
-                    x = to_real(group.W[a][b]) * (scale_odds(p[i], odds_ratios[j]) - scale_odds(p[j], odds_ratios[i]))
-                    D[i] -= x
-                    D[j] += x
-        return D
+
+def estimate_shifts_version4(cells: Cells, counts: Counts) -> Shifts:
+    T, use, kappa = len(cells.therapies), cells.use, compute_kappa(cells, counts, 0.3 + cells.site_variance)
+    A, M = build_zero_matrix(T, T), build_zero_matrix(T, T)
+    for g, n in enumerate(cells.n):
+        K = build_comparison_matrix(cells, g)
+        slope = compute_information_total(cells, g, K) / sum_in_order(n)
+        A = [[x + slope * element for x, element in zip(*rows)] for rows in zip(A, K)]
+        add_comparison_noise(M, cells, g, K)
+    for i in range(T):
+        for j in range(i + 1):
+            M[i][j] += kappa * dot(A[i], A[j])
+        M[i][i] += 0.01
+    L, averages, concentration = Cholesky(M, 0.01), [dot(use, row) for row in A], dot(use, use)
+    gain = [L.solve_lower([kappa * (element - average) for element, average in zip(row, averages)]) for row in A]
+    H = [[kappa * (concentration - use[i] - use[j]) - dot(gain[i], gain[j]) for j in range(i + 1)] for i in range(T)]
+    b = [0.0] * T
+    for _ in range(3):
+        b = refine_shifts(cells, b, A, L, gain)
+    residual, extrapolations = compute_residual_variances(b)
+    for i, extrapolation in enumerate(extrapolations):
+        H[i][i] += kappa + residual + extrapolation
+    return Shifts(b, H, residual)
 
 
 class Prior:

@@ -5,9 +5,13 @@ from math import floor, sqrt
 
 from ..document import JsonObject
 from ..status import Coverage, Minimums
-from .decision import Decision, HeardEvidence, read_therapy
+from .decision import Decision, DecisionVersion5, HeardEvidence, read_therapy
 from .missing_sites import analyze_missing_sites
 from .selection import Selection
+from .unsent import UnsentEvidence, UnsentEvidenceVersion5
+
+DECISION_TYPES = {4: Decision, 5: DecisionVersion5}
+UNSENT_EVIDENCE_TYPES = {4: UnsentEvidence, 5: UnsentEvidenceVersion5}
 
 
 def count_equal_packets(packets: list[JsonObject]) -> int:
@@ -39,10 +43,11 @@ class Result:
         self.equal_packets = count_equal_packets(document["packets"])
         minimums = Minimums(document, self.coverage.site, self.coverage.evidence, bool(self.fit.shown))
         self.decision: Decision | None = None
-        self.selection, self.could_change, is_decisive = Selection(), False, False
+        self.unsent = UNSENT_EVIDENCE_TYPES[document["method_version"]](document)
+        self.selection, self.could_change, is_decisive = Selection(), False, self.unsent.is_completable(minimums)
         if minimums.are_met:
-            decision = Decision(self.therapies, self.fit.counts.patients, evidence)
-            could_change, is_decisive = analyze_missing_sites(decision, self.coverage.bounds)
+            decision = DECISION_TYPES[document["method_version"]](self.therapies, self.fit.counts.patients, evidence)
+            could_change, is_decisive = analyze_missing_sites(decision, self.unsent)
             if not is_decisive:
                 self.decision, self.selection, self.could_change = decision, decision.selection, could_change
         self.reasons = minimums.list_reasons(is_decisive, lacks_benefit=self.decision is not None and not self.selection.members)

@@ -62,18 +62,18 @@ class Selector:
         return any(tests * min(cdf(-z), 3 * cdf(z)) <= 0.1 for z in z_scores)
 
     def find_covered_draws(self) -> dict[int, set[int]]:
-        """Return the indexes of the draws that each therapy of field covers."""
-        fit, best = self.fit, self.order[0]
-        L = Cholesky([[fit.get_total_covariance(a, b) for b in self.field] for a in self.field], 1e-9)
-        columns = list(zip(*(generate_variates()[b] for b in self.field)))
+        """Return the indexes of the draws that each therapy of order covers."""
+        fit, best, field = self.fit, self.order[0], sorted(self.order)
+        L = Cholesky([[fit.get_total_covariance(a, b) for b in field] for a in field], 1e-9)
+        columns = list(zip(*(generate_variates()[b] for b in field)))
         values = {}
-        for t, row in zip(self.field, L.rows):
+        for t, row in zip(field, L.rows):
             if fit.log_odds[best] - fit.log_odds[t] <= 3.5 * fit.compute_pair_deviation(best, t):
                 errors = [dot(row, column) for column in columns]
                 values[t] = [fit.log_odds[t] + x for x in errors] + [fit.log_odds[t] - x for x in errors]
         margin = 0.02 / v(fit.rate[best])
         thresholds = [max(draw) - margin for draw in zip(*values.values())]
-        return {t: {d for d, value in enumerate(values.get(t, [])) if value >= thresholds[d]} for t in self.field}
+        return {t: {d for d, value in enumerate(values.get(t, [])) if value >= thresholds[d]} for t in field}
 
     def compute_benefit_probability(self, members: list[int], others: set[int]) -> float:
         benefits = (comparison.benefit for a in members for comparison in self.list_comparisons(a, others))
@@ -103,15 +103,22 @@ class Selector:
             return tuple(members)
         return (alternatives[0], *(t for t in members if t != alternatives[0]))
 
+    def list_choices(self, members: list[int], followers: set[int]) -> list[int]:
+        return [t for t in self.order if t in self.candidates and t not in members and (members or t not in followers)]
+
+    def can_be_result(self, members: list[int], followers: set[int]) -> bool:
+        return True
+
     def select_leading_set(self, followers: set[int]) -> Selection:
-        if not self.is_significant():
-            return Selection()
+        return self.grow_leading_set(followers) if self.is_significant() else Selection()
+
+    def grow_leading_set(self, followers: set[int]) -> Selection:
         draws, fallback = self.find_covered_draws(), Selection()
         members: list[int] = []
         reduced: list[int] = []
         reduced_step_count = 0
         for step in range(6):
-            outside = [t for t in self.order if t in self.candidates and t not in members and (step or t not in followers)]
+            outside = self.list_choices(members, followers)
             if not outside:
                 break
             covered = set().union(*(draws[t] for t in members))
@@ -123,6 +130,8 @@ class Selector:
                 self.append_regimen(reduced, added)
                 reduced_step_count += 1
             self.append_regimen(members, added)
+            if not self.can_be_result(members, followers):
+                continue
             probability = self.compute_list_probability(members, step + 1, draws)
             is_outnumbered = self.is_outnumbered(members)
             if probability >= (0.95 if step or is_outnumbered else 0.9):

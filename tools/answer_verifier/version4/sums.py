@@ -8,7 +8,7 @@ from operator import add
 
 from ..document import JsonObject
 from ..pooling import sum_in_order
-from .numerics import dot, to_fixed, to_real
+from .numerics import Vector, dot, to_fixed, to_real
 
 REMAINDER = ""
 
@@ -75,7 +75,7 @@ class Classification:
 
 @dataclass
 class Cell:
-    """The fixed-point sums of one therapy in one group."""
+    """The fixed-point sums of one therapy in one group. Only method 5 has those from SC on."""
 
     N: int = 0
     Y: int = 0
@@ -90,6 +90,16 @@ class Cell:
     E: int = 0
     D: int = 0
     DV: int = 0
+    SC: int = 0
+    SO: int = 0
+    SP: int = 0
+    SR: int = 0
+    UO: int = 0
+    FO: int = 0
+    AN: int = 0
+    AY: int = 0
+    CN: int = 0
+    CY: int = 0
 
     @property
     def n(self) -> float:
@@ -102,13 +112,46 @@ class Cell:
     def compute_size(self, a: float, b: float) -> float:
         return self.n * self.n / (to_real(max(self.B, 1)) + a * to_real(max(self.X, 0)) + b * to_real(self.S))
 
+    def add_noisy_counts(self, r: int, c: int, s: int, w: float) -> None:
+        q = w * w
+        self.N += to_fixed(w * c)
+        self.Y += to_fixed(w * r)
+        self.B += to_fixed(q * c)
+        self.X += to_fixed(q * (c * (c - 1) - 2 * s))
+        self.S += to_fixed(q * s)
+
+
+def compute_block_weight(C: int) -> float:
+    return 1 / (1 + 0.08 * (C - 1))
+
+
+def compute_noisy_weight(x: float, z: float) -> float:
+    return 1 / (1 + 0.08 * z + 3 * x / z)
+
+
+def fit_virtual_stratum(block: JsonObject) -> tuple[list[int], Vector]:
+    """Return the therapies of the virtual stratum, and scale*u for each. Both lists are empty if block has no such stratum."""
+    course_counts = list_course_counts(block)
+    compared = [t for t, c in enumerate(course_counts) if c > 0 and block["overlap"][t] > 0]
+    if len(compared) < 2:
+        return [], []
+    u, o = [float(course_counts[t]) for t in compared], [block["overlap"][t] / 16 for t in compared]
+    for _ in range(3):
+        total = sum_in_order(u)
+        u = [sqrt(x * overlap * total / max(total - x, 1e-9)) for x, overlap in zip(u, o)]
+    total = sum_in_order(u)
+    scale = sum_in_order(o) / max(total - dot(u, u) / total, 1e-9)
+    return compared, [scale * x for x in u]
+
 
 class Group:
+    """The sums of one group. Only method 5 has OS, OQ, SW and SD."""
+
     def __init__(self, code: str, therapy_count: int) -> None:
         self.code = code
-        self.patients = self.block_count = 0
+        self.patients = self.block_count = self.OS = self.OQ = 0
         self.cells = [Cell() for _ in range(therapy_count)]
-        self.W = [[0] * a for a in range(therapy_count)]
+        self.W, self.SW, self.SD = ([[0] * a for a in range(therapy_count)] for _ in range(3))
 
     def add_block(self, block: JsonObject, packet_counts: list[int]) -> None:
         """Add a block without noise. packet_counts are the course counts of its whole packet."""
@@ -118,7 +161,7 @@ class Group:
             c = r + f
             if c <= 0:
                 continue
-            w = 1 / (1 + 0.08 * (C - 1))
+            w = compute_block_weight(C)
             q = w * w
             p = q * c * (c - 1)
             cell.N += to_fixed(w * c)
@@ -129,7 +172,7 @@ class Group:
             cell.SF += to_fixed(q * r * f)
             cell.FF += to_fixed(q * f * (f - 1))
             cell.PP += to_fixed(p * p)
-        self.add_virtual_stratum(block)
+        self.add_comparisons(block, packet_counts)
         self.add_concentrations(block)
 
     def add_concentrations(self, block: JsonObject) -> None:
@@ -149,23 +192,13 @@ class Group:
             self.cells[t].D += to_fixed(between[t] - chance)
             self.cells[t].DV += to_fixed(4 * unit * chance)
 
-    def add_virtual_stratum(self, block: JsonObject) -> None:
-        course_counts = list_course_counts(block)
-        compared = [t for t, c in enumerate(course_counts) if c > 0 and block["overlap"][t] > 0]
-        if len(compared) < 2:
-            return
-        u, o = [float(course_counts[t]) for t in compared], [block["overlap"][t] / 16 for t in compared]
-        for _ in range(3):
-            total = sum_in_order(u)
-            u = [sqrt(x * overlap * total / max(total - x, 1e-9)) for x, overlap in zip(u, o)]
-        total = sum_in_order(u)
-        scale = sum_in_order(o) / max(total - dot(u, u) / total, 1e-9)
-        e = []
-        for i, t in enumerate(compared):
-            x = scale * u[i]
-            w = 1 / (1 + 0.08 * x)
-            u[i] = w * x
-            e.append(w * block["excess"][t] / 16)
+    def add_comparisons(self, block: JsonObject, packet_counts: list[int]) -> None:
+        compared, counts = fit_virtual_stratum(block)
+        weights = [1 / (1 + 0.08 * x) for x in counts]
+        self.add_stratum(compared, [w * x for w, x in zip(weights, counts)], [w * block["excess"][t] / 16 for w, t in zip(weights, compared)])
+
+    def add_stratum(self, compared: list[int], u: Vector, e: Vector) -> None:
+        """Add the terms of U and W for the therapies compared."""
         total, total_excess = sum_in_order(u), sum_in_order(e)
         for i, a in enumerate(compared):
             share = u[i] / total
@@ -176,22 +209,11 @@ class Group:
     def add_noisy_packet(self, packet: JsonObject, used: list[int], is_single_stratum: bool) -> None:
         P, s, r, c = packet["patient_count"], packet["noise_variance"], packet["responders"], list_course_counts(packet)
         z: float = P / max(len(used), 1)
-
-        def compute_weight(x: float) -> float:
-            return 1 / (1 + 0.08 * z + 3 * x / z)
-
-        w = compute_weight(s)
-        q = w * w
         for t in used:
-            cell = self.cells[t]
-            cell.N += to_fixed(w * c[t])
-            cell.Y += to_fixed(w * r[t])
-            cell.B += to_fixed(q * c[t])
-            cell.X += to_fixed(q * (c[t] * (c[t] - 1) - 2 * s))
-            cell.S += to_fixed(q * s)
+            self.cells[t].add_noisy_counts(r[t], c[t], s, compute_noisy_weight(s, z))
         if is_single_stratum:
             cs, rs = sum(c[t] for t in used), sum(r[t] for t in used)
-            w = compute_weight(s * (1 + 3 * s / (P * z))) / max(P, cs)
+            w = compute_noisy_weight(s * (1 + 3 * s / (P * z)), z) / max(P, cs)
             for i, a in enumerate(used):
                 self.cells[a].U += to_fixed(w * (r[a] * cs - c[a] * rs))
                 for b in used[:i]:
@@ -208,10 +230,11 @@ def subtract_blocks(packet: JsonObject, blocks: list[JsonObject]) -> JsonObject:
 
 
 class Sums:
-    """The counts and the groups of packets. The cells lack the terms of the noisy packets, which depend on the used therapies."""
+    """The counts and the groups of packets."""
 
-    def __init__(self, document: JsonObject, packets: list[JsonObject]) -> None:
+    def __init__(self, document: JsonObject, packets: list[JsonObject], group_type: type[Group]) -> None:
         therapy_count = len(document["therapies"])
+        self.method_version: int = document["method_version"]
         self.own: str | None = document.get("patient_block")
         self.counts = Counts(packets, therapy_count, document["single_stratum"])
         self.noisy_packets = [packet for packet in packets if packet["noise_variance"] > 0]
@@ -220,12 +243,14 @@ class Sums:
             for block in packet.get("blocks", []):
                 type_patients[block["cancer_type"]] += block["patient_count"]
         codes = sorted(type_patients, key=lambda code: (code != self.own, -type_patients[code], code))[:7]
-        self.groups = {code: Group(code, therapy_count) for code in [REMAINDER, *sorted(codes)]}
+        self.groups = {code: group_type(code, therapy_count) for code in [REMAINDER, *sorted(codes)]}
+        used = Classification(self.counts, 0).used
         for packet in packets:
             if packet["noise_variance"] == 0:
                 self.add_to_groups(packet)
             else:
                 self.groups[REMAINDER].patients += packet["patient_count"]
+                self.groups[REMAINDER].add_noisy_packet(packet, used, self.counts.is_single_stratum)
 
     def add_to_groups(self, packet: JsonObject) -> None:
         packet_counts = list_course_counts(packet)
@@ -235,13 +260,6 @@ class Sums:
         difference = subtract_blocks(packet, blocks)
         if difference["patient_count"] > 0:
             self.groups[REMAINDER].add_block(difference, packet_counts)
-
-    def list_complete_groups(self, used: list[int]) -> list[Group]:
-        remainder, *others = self.groups.values()
-        remainder = deepcopy(remainder)
-        for packet in self.noisy_packets:
-            remainder.add_noisy_packet(packet, used, self.counts.is_single_stratum)
-        return [remainder, *others]
 
     def copy_with_packets(self, packets: list[JsonObject], block_count: int) -> "Sums":
         """Return the sums of refit in method-4-missing-sites.md."""

@@ -1,4 +1,4 @@
-"""The sections Warnings and Texts of method-4.md."""
+"""The sections Warnings and Texts of method-4.md, with the texts of method 5."""
 
 from collections.abc import Iterable, Iterator
 
@@ -11,7 +11,8 @@ from .result import Result
 
 HEADLINE_WARNING_CODES = ("endpoint_not_recorded", "endpoint_partly_recorded", "dimension_not_recorded", "shared_patients", "unlisted_standard")
 ESCALATION_WARNING_CODES = ("single_site_therapy", "resistance_variant")
-MEMBER_WARNING_CODES = ("prerequisite_unconfirmed", "resistance_variant")
+MEMBER_WARNING_CODES = {4: ("prerequisite_unconfirmed", "resistance_variant"), 5: ("prerequisite_unconfirmed", "resistance_variant", "caution")}
+LOWER_BOUND_PREFIXES = {4: "", 5: "At least "}
 
 DIMENSION_NAMES: dict[str, str] = {"therapy_level": "regimens", "after": "earlier lines", "ecog": "ECOG"}
 
@@ -52,10 +53,11 @@ def generate_warnings(result: Result) -> Iterator[JsonObject]:
         yield {"code": "endpoint_not_recorded", "message": message}
     elif count > 0 and result.decision is None:
         yield {"code": "endpoint_partly_recorded", "message": message}
+    prefix = LOWER_BOUND_PREFIXES[document["method_version"]] if count > 0 else ""
     count = sum(site.get("reason") == "dimension_not_recorded" for site in document["sites"])
     if 2 * count > site_count:
         names = " or ".join(name for member, name in DIMENSION_NAMES.items() if member in document["profile"])
-        yield {"code": "dimension_not_recorded", "message": f"{count} of the {site_count} sites do not record {names}."}
+        yield {"code": "dimension_not_recorded", "message": f"{prefix}{count} of the {site_count} sites do not record {names}."}
     if result.decision:
         yield from generate_figure_warnings(result, result.decision)
     needed_findings: set[str] = set()
@@ -152,9 +154,11 @@ def describe_veto(decision: Decision, veto: Veto) -> tuple[str, str]:
     if veto.kind == "lone row":
         return f"{t.name} is the only eligible therapy with figures, and few patients received it", ""
     if veto.kind == "objection":
-        return f"{t.name} leads, but {t.objection}", ""
+        return f"{t.name} {veto.verb}, but {t.objection}", ""
+    if veto.kind == "unstated rival":
+        return f"many matching patients did better with {t.name}, so enter the result for its target {t.unstated_finding}", ""
     if veto.winner:
-        return f"{t.name} leads by survival, which includes the effect of later therapies, but {veto.winner.name} did better at 6 months", ""
+        return f"{t.name} {veto.verb} by survival, which includes the effect of later therapies, but {veto.winner.name} did better at 6 months", ""
     targeted = join_names(decision.therapies[index] for index in sorted(decision.targeted))
     return f"survival includes the effect of later therapies, so it cannot put {t.name} ahead of the targeted {targeted}", ""
 
@@ -182,21 +186,22 @@ def describe_result(result: Result, ranking: list[Row]) -> str:
     return join_texts([f"No therapy is suggested: {cause}.", explanation])
 
 
-def is_in_headline(warning: JsonObject, leading_set: list[str]) -> bool:
+def is_in_headline(warning: JsonObject, leading_set: list[str], method_version: int) -> bool:
     if warning["code"] in HEADLINE_WARNING_CODES:
         return True
     if not leading_set:
         return warning["code"] in ESCALATION_WARNING_CODES
-    return warning["code"] in MEMBER_WARNING_CODES and warning.get("therapy") in leading_set
+    return warning["code"] in MEMBER_WARNING_CODES[method_version] and warning.get("therapy") in leading_set
 
 
 def build_headline(result: Result, ranking: list[Row], warnings: list[JsonObject]) -> str:
     document, leading_set = result.document, [t.name for t in list_members(ranking)]
-    texts = [describe_result(result, ranking), *(warning["message"] for warning in warnings if is_in_headline(warning, leading_set))]
+    repeated = [warning["message"] for warning in warnings if is_in_headline(warning, leading_set, document["method_version"])]
+    texts = [describe_result(result, ranking), *repeated]
     if "too_few_sites" in result.reasons and any(site["state"] == "abstained" and "reason" not in site for site in document["sites"]):
         texts.append("Fewer than 3 sites sent counts, but the abstaining sites may hold matching patients, each too few to release.")
     if result.disagree and not ranking:
         texts.append("The sites disagree strongly.")
     if result.decision and result.fit.own_type:
         texts.append(f"The rates are estimated for {document['patient_block']}, and the counts cover all matching cancer types.")
-    return join_texts(texts + list_final_caveats(document, result.could_change, bool(ranking)))
+    return join_texts(texts + list_final_caveats(document, result.could_change, bool(ranking), result.unsent.caveat))
