@@ -4,7 +4,7 @@
     verify_answer.py ANSWER.json PACKETS.json
     verify_answer.py DIRECTORY        (of NAME.answer.json and NAME.packets.json pairs)
 
-Exits with 0 only if every answer is reproduced byte for byte.
+Exits with 0 only if every answer is reproduced byte for byte, apart from whitespace between JSON tokens.
 """
 
 import hashlib
@@ -12,40 +12,32 @@ import json
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
-from math import sqrt
 from pathlib import Path
 
 from answer_verifier import version1, version2
 from answer_verifier.document import JsonObject, render_json
-from answer_verifier.pooling import compute_variance, round6
+from answer_verifier.validation import check_document, remove_whitespace
 from answer_verifier.version4 import answer as version4
 
 ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
-
-
-def check_packets(document: JsonObject) -> None:
-    """Raise ValueError if the packets document has an unknown method version or a wrong std_error."""
-    if document["method_version"] not in ANSWER_BUILDERS:
-        raise ValueError(f"method_version is {document['method_version']}, expected one of {list(ANSWER_BUILDERS)}")
-    for packet in document["packets"]:
-        columns = zip(document["therapies"], packet["responders"], packet["non_responders"], packet["std_error"], strict=True)
-        for therapy, r, f, std_error in columns:
-            expected = round6(sqrt(compute_variance(max(r, 0) + 1, max(f, 0) + 1)))
-            if std_error != expected:
-                raise ValueError(f"std_error of {therapy} at {packet['site']} is {std_error}, expected {expected}")
+# What a malformed document can raise.
+DOCUMENT_ERRORS = (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError)
 
 
 @lru_cache(maxsize=1)  # check_tampering.py verifies many answers against one packets document.
 def recompute_answer(packets_bytes: bytes) -> JsonObject:
+    packets_bytes = remove_whitespace(packets_bytes)
     document = json.loads(packets_bytes)
-    check_packets(document)
+    if document["method_version"] not in ANSWER_BUILDERS:
+        raise ValueError(f"method_version is {document['method_version']}, expected one of {list(ANSWER_BUILDERS)}")
+    check_document(document, packets_bytes)
     return ANSWER_BUILDERS[document["method_version"]](document) | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
 
 
 def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> None:
     """Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
     expected = recompute_answer(packets_bytes)
-    if answer_bytes == render_json(expected).encode():
+    if remove_whitespace(answer_bytes) == render_json(expected).encode():
         return
     actual = json.loads(answer_bytes)
     differences = [
@@ -66,7 +58,7 @@ def verify_files(answer_path: Path, packets_path: Path) -> bool:
     """Return whether the answer is reproduced. If not, print the cause."""
     try:
         verify_answer(answer_path.read_bytes(), packets_path.read_bytes())
-    except (OSError, ValueError, LookupError, TypeError, AttributeError, ArithmeticError) as error:
+    except (OSError, *DOCUMENT_ERRORS) as error:
         print(f"{answer_path}: {type(error).__name__}: {error}", file=sys.stderr)
         return False
     return True
