@@ -37,19 +37,24 @@ func TestSelectionFollowsTheEvidence(t *testing.T) {
 
 func TestTherapyOfOneSiteIsARivalWithoutARow(t *testing.T) {
 	common := repeatPacket(20, newPacket(arm{5, 5}, arm{2, 8}, arm{}))
-	selectWith := func(rival arm) posterior.Selection {
-		fit := fitPackets(common, repeatPacket(1, newPacket(arm{10, 10}, arm{4, 16}, rival)))
-		if fit.Shown != 0b011 || fit.Observed != 0b111 {
-			t.Errorf("Shown = %b and Observed = %b, expected 11 and 111", fit.Shown, fit.Observed)
+	// tentative is the weakest rival that makes the suggestion tentative, and escalating the weakest that prevents it.
+	for methodVersion, rivals := range map[int]struct{ tentative, escalating arm }{4: {arm{7, 13}, arm{9, 11}}, 5: {arm{8, 12}, arm{12, 8}}} {
+		selectWith := func(rival arm) posterior.Selection {
+			packets := slices.Concat(common, repeatPacket(1, newPacket(arm{10, 10}, arm{4, 16}, rival)))
+			fit := posterior.Fit(posterior.Summarize(packets, posterior.Scope{MethodVersion: methodVersion, TherapyCount: 3, IsSingleStratum: true}))
+			if fit.Shown != 0b011 || fit.Observed != 0b111 {
+				t.Errorf("method %d: Shown = %b and Observed = %b, expected 11 and 111", methodVersion, fit.Shown, fit.Observed)
+			}
+			return fit.ChooseLeadingSet(unconstrained)
 		}
-		return fit.ChooseLeadingSet(unconstrained)
-	}
-	requireSet(t, selectWith(arm{16, 4}))
-	near, far := selectWith(arm{8, 12}), selectWith(arm{2, 18})
-	requireSet(t, near, 0)
-	requireSet(t, far, 0)
-	if !near.IsTentative || far.IsTentative {
-		t.Errorf("selections = %+v and %+v, expected only the first to be tentative", near, far)
+		requireSet(t, selectWith(arm{16, 4}))
+		requireSet(t, selectWith(rivals.escalating))
+		near, far := selectWith(rivals.tentative), selectWith(arm{2, 18})
+		requireSet(t, near, 0)
+		requireSet(t, far, 0)
+		if !near.IsTentative || far.IsTentative {
+			t.Errorf("method %d: selections = %+v and %+v, expected only the first to be tentative", methodVersion, near, far)
+		}
 	}
 }
 
