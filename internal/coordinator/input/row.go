@@ -82,7 +82,7 @@ func (p *Parser) ParseRow(row Row) RowResult {
 	tumor.Qualifiers = append(notation.ListFindingQualifiers(p.Definition.Vocabulary, normalizeCell(row.Findings)), notation.ListECOGQualifiers(row.ECOG)...)
 	if tumor.ECOG != "" && !p.RefinesProfiles {
 		result.Unused = append(result.Unused, "ECOG "+tumor.ECOG+" is not matched, because the list is asked by drug class")
-		tumor.ECOG = ""
+		tumor.Qualifiers, tumor.ECOG = append(tumor.Qualifiers, profile.DimensionECOG.FormatQualifier(tumor.ECOG)), ""
 	}
 	canonical, err := p.NormalizeConsultation(tumor)
 	if err == nil {

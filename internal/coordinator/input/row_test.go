@@ -122,7 +122,8 @@ func TestPoorPerformanceStatusIsKeptAsAQualifier(t *testing.T) {
 			tumor := parser.ParseRow(row).Profile
 			require.Equal(t, fmt.Sprint(tumor.ECOG, " ", tumor.Qualifiers), expected)
 			parser.RefinesProfiles = false // ECOG is then not matched
-			require.Equal(t, fmt.Sprint(parser.ParseRow(row).Profile.Qualifiers), fmt.Sprint(tumor.Qualifiers))
+			byClass := parser.ParseRow(row).Profile
+			require.Equal(t, fmt.Sprint(byClass.ECOG, byClass.Qualifiers), fmt.Sprint("", append([]string{"ecog " + tumor.ECOG}, tumor.Qualifiers...)))
 		}
 	}
 	for _, stated := range []profile.Profile{{CancerType: "PAAD", ECOG: "3"}, {CancerType: "PAAD", ECOG: "3-4", After: "gemcitabine"}} {
