@@ -20,7 +20,16 @@ var sequenceWordPattern = lazyregexp.New(`(?i)^\s*(?:and )?(?:then|followed by) 
 var (
 	neoadjuvantPattern = lazyregexp.New(`(?i)\b(?:neo[- ]?adjuvant|(?:pre|peri)-?operative)\b`)
 	adjuvantPattern    = lazyregexp.New(`(?i)\b(?:adjuvant|post-?operative)\b`)
+	// laterSettingPattern matches a setting of advanced disease, and has the separator before it as its group.
+	laterSettingPattern = lazyregexp.New(`(?i)` + laterSettingExpression)
+	// entrySeparatorPattern has a separator between two therapies of a list as one of its groups. The comma in a number is none.
+	entrySeparatorPattern = lazyregexp.New(`(?i)([;|\n])|(,)\D|` + laterSettingExpression)
 )
+
+const laterSettingExpression = `([+/&,]|\b(?:and|plus)\s)\s*(?:as )?(?:palliative|salvage|rechallenge|(?:first|second|third|fourth|1st|2nd|3rd|4th|front)\p{Pd}? ?line)\b`
+
+// maxSeparatorCount bounds the time for one phase.
+const maxSeparatorCount = 16
 
 // phase is the drugs of a prior therapy that were given together.
 type phase struct {
@@ -31,12 +40,38 @@ type phase struct {
 // getPrefix returns the prefix of the canonical names of a phase around an operation, and otherwise "".
 func (p phase) getPrefix() string {
 	switch {
+	case laterSettingPattern.MatchString(p.text): // as in "adjuvant and first-line FOLFOX"
 	case neoadjuvantPattern.MatchString(p.text):
 		return eligibility.NeoadjuvantPrefix
 	case adjuvantPattern.MatchString(p.text):
 		return eligibility.AdjuvantPrefix
 	}
 	return ""
+}
+
+// splitHistory is drug.SplitPhases for a prior therapy. A setting describes one entry of a list, so a phase with one is split into its entries.
+func splitHistory(text string) (texts []string) {
+	for _, phaseText := range drug.SplitPhases(text) {
+		if neoadjuvantPattern.MatchString(phaseText) || adjuvantPattern.MatchString(phaseText) {
+			texts = append(texts, splitEntries(phaseText)...)
+		} else {
+			texts = append(texts, phaseText)
+		}
+	}
+	return texts
+}
+
+// splitEntries splits text at each separator that is outside parentheses and has drugs on both sides.
+func splitEntries(text string) (entries []string) {
+	start := 0
+	for _, match := range entrySeparatorPattern.Get().FindAllStringSubmatchIndex(text, maxSeparatorCount) {
+		end := slices.Max(match[2:]) // the indexes of the other groups are -1
+		entry := text[start:match[0]]
+		if strings.Count(entry, "(") == strings.Count(entry, ")") && resolveDrugs(entry) != nil && resolveDrugs(text[end:]) != nil {
+			entries, start = append(entries, entry), end
+		}
+	}
+	return append(entries, text[start:])
 }
 
 // listSubclasses returns the canonical names of the parts of classes that the phase names, by class.
@@ -119,7 +154,7 @@ func (d *Definition) parsePriorTherapy(text string) (names []string, phases []ph
 		return []string{name}, []phase{{text, drug.FindListedDrugs(text)}}, nil
 	}
 	drugs := resolveDrugs(text)
-	if texts := drug.SplitPhases(text); drugs != nil && len(texts) > 1 {
+	if texts := splitHistory(text); drugs != nil && len(texts) > 1 {
 		for _, phaseText := range texts {
 			phases = append(phases, phase{strings.TrimSpace(phaseText), resolveDrugs(phaseText)})
 		}

@@ -2,6 +2,7 @@ package definition
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/drug"
@@ -35,6 +36,30 @@ func TestAdjuvantTherapyIsNotProposedAsAfter(t *testing.T) {
 	p := profile.Profile{CancerType: "COAD"}
 	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"adjuvant FOLFOX"}), "")
 	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"FOLFIRI", "adjuvant FOLFOX"}), "irinotecan")
+}
+
+func TestSettingDoesNotExtendToALaterTherapyOfTheSameText(t *testing.T) {
+	const mixed, adjuvant = "adjuvant fluorouracil, adjuvant oxaliplatin, fluoropyrimidine, fluorouracil, irinotecan", "adjuvant fluorouracil, adjuvant oxaliplatin"
+	for _, test := range []struct{ text, expectedNames, expectedAfter string }{
+		{"adjuvant FOLFOX; FOLFIRI", mixed, "irinotecan"},
+		{"adjuvant FOLFOX\nFOLFIRI", mixed, "irinotecan"},
+		{"FOLFOX (adjuvant), FOLFIRI", mixed, "irinotecan"},
+		{"adjuvant FOLFOX, palliative FOLFIRI", mixed, "irinotecan"},
+		{"adjuvant FOLFOX / first-line FOLFIRI", mixed, "irinotecan"},
+		{"adjuvant FOLFOX and second line FOLFIRI", mixed, "irinotecan"},
+		{"adjuvant and first-line FOLFOX", "fluoropyrimidine, fluorouracil, oxaliplatin, platinum", "oxaliplatin"},
+		{"FOLFOX, adjuvant", adjuvant, ""},
+		{"adjuvant FOLFOX, 12 cycles", adjuvant, ""},
+		{"adjuvant FOLFOX (oxaliplatin, 5-FU)", adjuvant, ""},
+		{"adjuvant fluorouracil 2,400 mg/m2 and oxaliplatin", adjuvant, ""},
+	} {
+		names, err := DefaultDefinition().ParsePriorTherapy(test.text)
+		slices.Sort(names)
+		after := DefaultDefinition().ProposeAfter(profile.Profile{CancerType: "COAD"}, []string{test.text})
+		if err != nil || strings.Join(slices.Compact(names), ", ") != test.expectedNames || after != test.expectedAfter {
+			t.Errorf("%+v: the names are %q, after is %q, error %v", test, names, after, err)
+		}
+	}
 }
 
 func TestCanonicalFormOfAPartlyNamedHistoryIsStable(t *testing.T) {
