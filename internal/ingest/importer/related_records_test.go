@@ -36,6 +36,12 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 		"reason of the order": {[]fhir.Object{
 			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")), dose.With("request", request),
 		}, alone},
+		"absent reason of the order": {[]fhir.Object{
+			order.With("reasonReference", fhir.NewReferences("Condition/absent")), dose.With("request", request),
+		}, followed + "docetaxel ?SS []"},
+		"later cycle not done": {[]fhir.Object{
+			order, order.With("id", "second").With("authoredOn", "2020-05-22"), omitted.With("effectiveDateTime", "2020-05-22"),
+		}, followed + "docetaxel ?SS []"},
 		"stop after the last dose": {[]fhir.Object{
 			fhir.NewOrder("2020-01-10", "cisplatin").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response,
 			fhir.NewAdministration("2020-03-10", "cisplatin"), fhir.NewAdministration("2020-05-10", "cisplatin"),
@@ -115,6 +121,20 @@ func TestMistypedDeathIsNoPresumedSurvival(t *testing.T) {
 		result, err = readResources(t, firstDose, response, fhir.NewDiseaseStatus("2020-09-01", "SD"), fhir.NewPatient(fhir.PatientID).With("deceasedDateTime", death))
 		requireRegimens(t, result, err, "LUAD /1 cisplatin "+expected+" []")
 	}
+}
+
+func TestImpossibleDeathOfSeveralPatientsIsAPlaceholder(t *testing.T) {
+	const death, expected = "2079-06-06", "LUAD /1 cisplatin SSS []"
+	text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers,start_date,death_date,last_contact_date\n"
+	resources := []fhir.Object{firstDose, response, fhir.NewDiseaseStatus("2020-09-01", "SD")}
+	for _, id := range []string{fhir.PatientID, "second", "third"} {
+		text += id + ",LUAD,,1,cisplatin,PR,,2020-01-10," + death + ",2020-09-01\n"
+		resources = append(resources, fhir.NewPatient(id).With("deceasedDateTime", death))
+	}
+	result, err := readFiles(t, map[string]string{"a.csv": text}, "a.csv", "")
+	requireRegimens(t, result, err, expected, expected, expected)
+	result, err = readResources(t, resources...)
+	requireRegimens(t, result, err, expected)
 }
 
 func TestIDAsAnIntegerAndADecimalIsRefused(t *testing.T) {

@@ -45,6 +45,8 @@ type dateReader struct {
 	// yearOnlyDeathDay is the "MM-DD" that stands for a death known only by year, or empty.
 	yearOnlyDeathDay             string
 	cellCounts, unreadableCounts [dateCount]int
+	// deathCounts holds the number of patients for each calendar date of death.
+	deathCounts map[timeline.Date]int
 	// distinctCells holds the calendar dates of each column.
 	distinctCells [dateBirth]map[*dateCell]bool
 }
@@ -163,8 +165,11 @@ func (d *dateReader) inferConventions(deaths []*dateCell) {
 	// De-identified exports write a year as one fixed day. One in 365 true dates falls on it.
 	counts, years := map[string]int{}, map[string]map[int]bool{"12-31": {}, "01-01": {}, "06-30": {}, "07-01": {}}
 	deathCount := 0
+	d.deathCounts = map[timeline.Date]int{}
 	for _, cell := range deaths {
-		if date, _ := d.getDate(cell); date.First > 0 && date.GetFirstTime().Year() < 2900 {
+		date, _ := d.getDate(cell)
+		d.deathCounts[date]++
+		if date.First > 0 && date.GetFirstTime().Year() < 2900 {
 			deathCount++
 			if day := date.GetFirstTime().Format(monthDayLayout); years[day] != nil && date.First == date.Last {
 				counts[day]++
@@ -243,7 +248,7 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 		case t.dates.isCalendar() && t.result.isImplausible(date, dates[dateBirth]),
 			!t.dates.isCalendar() && (isPlaceholderOffset(date, dates[dateStart]) || date.IsBefore(dates[dateBirth])):
 			t.addCellNote(row, t.dates.firstColumn+kind, reasonImplausibleDate)
-			isDeathUndated = isDeathUndated || kind == dateDeath && t.dates.isCalendar() && !date.IsPlaceholder()
+			isDeathUndated = isDeathUndated || kind == dateDeath && t.dates.isCalendar() && !date.IsPlaceholder(t.dates.deathCounts[date])
 		case kind == dateDeath && t.dates.yearOnlyDeathDay != "" && date.GetFirstTime().Format(monthDayLayout) == t.dates.yearOnlyDeathDay:
 			dates[kind] = timeline.ParseDate(date.GetFirstTime().Format("2006"), "")
 			t.addCellNote(row, t.dates.firstColumn+kind, "many deaths are dated "+t.dates.yearOnlyDeathDay+", so such a date is read as its year")

@@ -272,7 +272,7 @@ func (b *chartBuilder) resolveTargets(item *record, read *content) (named []*Can
 		} else if isPresent {
 			exclusion = reasonOtherCondition
 		} else if read.kind == kindDose && strings.HasPrefix(key, "Condition/") {
-			exclusion = "the reason is a Condition that the export lacks"
+			exclusion = reasonAbsentCondition
 		}
 	}
 	if len(isNamed) > 0 {
@@ -286,6 +286,8 @@ func (b *chartBuilder) resolveTargets(item *record, read *content) (named []*Can
 	}
 	return nil, isRelated, exclusion
 }
+
+const reasonAbsentCondition = "the reason is a Condition that the export lacks"
 
 func (b *chartBuilder) resolveReasonCode(read *content, hasRelatedReference bool) (named []*Cancer, isRelated bool, exclusion string) {
 	resolved := b.resolveDiagnosis(read.reason)

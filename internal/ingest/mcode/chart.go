@@ -125,7 +125,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		b.birth = birth
 	}
 	b.Death = toRange(b.cleanDate(person.deathDate))
-	b.IsDeceased = person.isDeceased || b.Death.IsKnown || person.deathDate != "" && !toRange(person.deathDate).IsPlaceholder()
+	b.IsDeceased = person.isDeceased || b.Death.IsKnown || person.deathDate != "" && !toRange(person.deathDate).IsPlaceholder(c.deathCounts[person.deathDate])
 	if person.deathDate != "" && !b.Death.IsKnown {
 		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
 	}

@@ -49,6 +49,8 @@ type Collector struct {
 	copies         [][2]record
 	inventory      inventory
 	serverWarnings []ServerWarning
+	// deathCounts holds the number of patients for each date of death, once TakeExport has run.
+	deathCounts map[string]int
 	// entryBuffer has room for one entry per document of a call of AddDocuments.
 	entryBuffer []entry
 	// hasResource and hasOtherDocument describe the current file.
@@ -261,6 +263,10 @@ func (c *Collector) TakeExport() (*Export, error) {
 		}
 	}
 	allRecords := c.orderedRecords
+	c.deathCounts = map[string]int{}
+	for _, person := range c.patients {
+		c.deathCounts[person.deathDate]++
+	}
 	c.records, c.orderedRecords, c.patients = map[string]*record{}, nil, nil
 	for _, item := range allRecords {
 		if item.hasType("Medication") || item.hasType("Specimen") {

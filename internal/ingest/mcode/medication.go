@@ -196,6 +196,9 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 		dose.orderKey = order.key
 	}
 	named, isRelated, exclusion := b.resolveTargets(reasonSource, read)
+	if reasonSource != item && exclusion == reasonAbsentCondition { // An order often names the diagnosis of its visit, which exports omit.
+		exclusion = ""
+	}
 	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
 		b.OtherMedications = append(b.OtherMedications, dose.Medication)
 		return

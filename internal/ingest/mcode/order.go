@@ -91,13 +91,17 @@ func (b *chartBuilder) removeWithheldOrders() {
 			continue
 		}
 		date, product, linked := toRange(b.cleanDate(item.dates.Value().start)), b.getMedication(item), b.findOrder(item)
-		for _, order := range b.Doses {
-			if order.Kind != Ordered || !product.hasAnyDrug(order.Medication) {
-				continue
+		orders := slices.DeleteFunc(slices.Clone(b.Doses), func(dose Dose) bool { return dose.Kind != Ordered || !product.hasAnyDrug(dose.Medication) })
+		var latestStart timeline.Date // A dose without a request belongs to the latest order before it, and not to those of earlier cycles.
+		for _, order := range orders {
+			if order.canStartOn(date) {
+				latestStart = timeline.SelectLater(latestStart, order.Start)
 			}
+		}
+		for _, order := range orders {
 			// A dose that a ward omitted says nothing about a prescription for the home.
 			isLinked := linked != nil && linked.key == order.Key
-			isImplied := linked == nil && date.IsKnown && (order.IsStartEstimated || item.hasType("MedicationStatement"))
+			isImplied := linked == nil && date.IsKnown && !order.Start.IsBefore(latestStart) && (order.IsStartEstimated || item.hasType("MedicationStatement"))
 			if isLinked && !date.IsKnown || (isLinked || isImplied) && order.canStartOn(date) {
 				isWithheld[order.Key] = true
 			}

@@ -68,8 +68,10 @@ func (d Date) IsPlausible(birth, today Date) bool {
 	return d.IsKnown && d.First > 0 && !d.IsBefore(birth) && !today.AddDays(1).IsBefore(d) // one day for time zones
 }
 
-// IsPlaceholder reports whether the implausible calendar date d is a round value that stands for no date, and not a mistyped one.
-func (d Date) IsPlaceholder() bool {
+// IsPlaceholder reports whether the implausible calendar date d, which patientCount patients have, stands for no date.
+// That is a round value or a shared one, such as a database's last day 2079-06-06. Any other is mistyped.
+func (d Date) IsPlaceholder(patientCount int) bool {
+	const minSharedCount = 3
 	year, month, day := d.GetFirstTime().Date()
-	return year >= 9000 || month == time.January && day <= 2 || month == time.December && day >= 30 || year < 1905
+	return patientCount >= minSharedCount || year >= 9000 || month == time.January && day <= 2 || month == time.December && day >= 30 || year < 1905
 }
