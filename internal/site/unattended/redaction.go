@@ -18,7 +18,7 @@ var (
 	// A message quotes every text of an export. It also names FHIR resources, and files, which can be named after their patient.
 	quotedPattern      = lazyregexp.New(quotedText)
 	resourcePattern    = lazyregexp.New(`\b(Patient|Condition|Observation|Specimen|Encounter|Medication\w*)/\S*[^\s:,;)]`)
-	fhirFilePattern    = lazyregexp.New(`(?im)(^|: )[^:\n]*\.(?:nd)?jsonl?(?:\.gz)?(: | is compressed)`)
+	fhirFilePattern    = lazyregexp.New(`(?im)(^|: )[^:\n]*(?:\.(?:nd)?jsonl?(?:\.gz)?(: )|( is compressed))`)
 	diagnosticsPattern = lazyregexp.New(`diagnostics ` + quotedText)
 )
 
@@ -33,7 +33,7 @@ func (e redactedError) Unwrap() error { return e.cause }
 
 func redactText(text string) string {
 	text = resourcePattern.ReplaceAllString(quotedPattern.ReplaceAllString(text, `"…"`), "$1/…")
-	return fhirFilePattern.ReplaceAllString(text, "${1}a FHIR file$2")
+	return fhirFilePattern.ReplaceAllString(text, "${1}a FHIR file$2$3")
 }
 
 // redactDetails removes the locations and the export's text from r, and returns err, the result of setResult, without them.

@@ -229,6 +229,13 @@ func TestOnlyADryRunNamesPatientsOrQuotesTheExport(t *testing.T) {
 	}
 }
 
+func TestLoggedRefusalDoesNotNameACompressedFile(t *testing.T) {
+	site := newStoppedSite(t)
+	require.NoError(t, os.Mkdir(site.directory+"/export", 0o700))
+	site.writeFile("export/Jo secret.xml.gz", "")
+	site.requireResult("backup_dir = 'b'\nfile = 'export'\nsettle_time = '1ms'", versions.ImportOptions{}, control.RefreshRefused, "export: a FHIR file is compressed")
+}
+
 func TestBulkExportIsImportedAsTheServerListsIt(t *testing.T) {
 	site, server := newStoppedSite(t), bulkdatatest.NewServer(t)
 	server.SetExport(bulkdatatest.Export{HasNoCounts: true, Files: []bulkdatatest.File{{Content: formatChart("a", "cisplatin")}, {Type: "Specimen"}}})
