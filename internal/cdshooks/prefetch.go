@@ -92,6 +92,7 @@ func (r *hookRequest) readRecord(terms *mapping.Mapping) (*patientRecord, error)
 			conditionSources = append(conditionSources, document)
 		}
 	}
+	record.addServerWarnings(collector.ListServerWarnings())
 	export, err := collector.TakeExport()
 	if err != nil {
 		return nil, newStatusError(http.StatusBadRequest, "prefetch: %v", err)
@@ -109,6 +110,17 @@ func (r *hookRequest) readRecord(terms *mapping.Mapping) (*patientRecord, error)
 		record.Notes = append(record.Notes, collector.ListAbsentSpecimenNotes(record.Chart)...)
 	}
 	return record, nil
+}
+
+// addServerWarnings warns in the summary only of an omission, because some servers add a general warning to every search.
+func (p *patientRecord) addServerWarnings(warnings []mcode.ServerWarning) {
+	for _, warning := range warnings {
+		if description := fmt.Sprintf("the server's warning %q ([warnings] in the mapping file can resolve it)", warning.Item.Key); warning.StatesOmission {
+			p.unreadItems = append(p.unreadItems, description)
+		} else if !slices.Contains(p.searchGaps, description) {
+			p.searchGaps = append(p.searchGaps, description)
+		}
+	}
 }
 
 // addOptionalResult records why document is not used, or only in part. The newest page of observations is usable by itself.

@@ -85,6 +85,7 @@ func TestTemplatesSelectWhatTheChartReads(t *testing.T) {
 		`"fusion"`:      {[]fhir.Object{tumorALK, plasmaALK, {"resourceType": "Specimen", "id": "plasma", "type": fhir.Object{"text": "Plasma"}}}, true},
 		"T790M":         {[]fhir.Object{newNamedResult(5, "55769-4", "EGFR gene c.2369C>T [Presence] in Blood or Tissue by Molecular genetics method", "Detected")}, true},
 		"ROS1":          {[]fhir.Object{newNamedResult(5, "local", "ROS1 FISH", "Positive")}, false},
+		"ERBB2":         {[]fhir.Object{newNamedResult(5, "local", "HER2 IHC test kit", "3+")}, false},
 		"ugt1a1 defici": {[]fhir.Object{newNamedResult(5, "local", "UGT1A1 genotype", "*28/*28")}, false},
 		"egfr_inhibit":  {[]fhir.Object{statement, {"resourceType": "Medication", "id": "tablet", "code": fhir.Object{"text": "erlotinib"}}}, true},
 	} {
@@ -116,6 +117,17 @@ func TestFirstPageOfOtherObservationsIsUsedAndNamed(t *testing.T) {
 	prefetch["otherObservations"] = prefetch["otherObservations"].(fhir.Object).With("total", 9000)
 	if text, sent := f.submitCall(call); sent == nil || !slices.Contains(sent.Qualifiers, "reduced lvef") || !strings.Contains(text, "1 of 9000 results") {
 		t.Errorf("got the profile %+v and the card %s", sent, text)
+	}
+}
+
+func TestServerWarningIsOnTheCard(t *testing.T) {
+	for message, statesOmission := range map[string]bool{"resources were omitted": true, "the record can be longer": false} {
+		outcome := fhir.Object{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "warning", "code": "processing", "diagnostics": message}}}
+		call := newCall("pemetrexed", lungCancer)
+		call["prefetch"].(fhir.Object)["medicationAdministrations"] = fhir.NewBundle(outcome)
+		if text, sent := newFixture(t).submitCall(call); sent == nil || !strings.Contains(text, message) || strings.Contains(text, unreadWarning) != statesOmission {
+			t.Errorf("%s: got the profile %+v and the card %s", message, sent, text)
+		}
 	}
 }
 
@@ -154,6 +166,15 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		"normal genotype": {[]fhir.Object{newNamedResult(5, "79719-1", "", "Normal metabolizer")}, "", false},
 		"diagnosis code":  {[]fhir.Object{fhir.NewProblem("Z94.0", ""), fhir.NewProblem("M06.9", "")}, "autoimmune disease,organ transplant", false},
 		"diagnosis name":  {[]fhir.Object{fhir.NewProblem("", "Idiopathic pulmonary fibrosis")}, "interstitial lung disease", false},
+		"short LVEF name": {[]fhir.Object{newNamedResult(5, "local", "Echo EF Estimated", "30%"), newNamedResult(1, "local", "EF slope", "80")}, "reduced lvef", false},
+		"DPD phenotype":   {[]fhir.Object{newNamedResult(5, "local", "DPD phenotype", "Poor metabolizer")}, "dpd deficiency", false},
+		"ECOG with range": {[]fhir.Object{newNamedResult(5, "local", "ECOG Performance Status (0-5)", "4")}, "ecog 3+", false},
+		"ECOG in full":    {[]fhir.Object{newNamedResult(5, "local", "Eastern Cooperative Oncology Group performance status", "4")}, "ecog 3+", false},
+		"unread ECOG":     {[]fhir.Object{newNamedResult(5, "89247-1", "", "4 - Completely disabled")}, "", true},
+		"outdated ECOG":   {[]fhir.Object{newNamedResult(9, "89247-1", "", "bedbound"), newNamedResult(5, "89247-1", "", "1")}, "", false},
+		"opposite ECOGs":  {[]fhir.Object{newNamedResult(5, "89262-0", "", "4"), newNamedResult(5, "89247-1", "", "1")}, "", true},
+		"test kit":        {[]fhir.Object{newNamedResult(5, "local", "Pregnancy test kit", "Negative"), newNamedResult(4, "local", "Kit lot #", "AB123")}, "", false},
+		"system review":   {[]fhir.Object{newNamedResult(5, "local", "ROS Respiratory", "Negative")}, "", false},
 		"mention":         {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {
 		text, sent := newFixture(t).submitCall(newCall("pemetrexed", append(test.resources, lungCancer)...))

@@ -92,6 +92,8 @@ func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mappi
 	base.PriorTherapies = history.priorDrugs
 	if timeline.HasPoorECOG(chart.PerformanceStatuses, today) {
 		base.Qualifiers = append(base.Qualifiers, notation.PoorECOGTerm)
+	} else if timeline.HasUnclearECOG(chart.PerformanceStatuses, today) {
+		history.unreadItems = append(history.unreadItems, "the latest ECOG (it is not understood, or those of one day disagree)")
 	}
 	if base.IsRegimenLevel() {
 		base.ECOG = timeline.SelectECOG(chart.PerformanceStatuses, today)

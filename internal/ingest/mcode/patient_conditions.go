@@ -24,17 +24,20 @@ const (
 // patientTest is a test whose result can exclude a drug.
 type patientTest struct {
 	name string
-	// codes holds its LOINC and SNOMED CT codes, and spellings what its name contains, in upper case.
-	codes, spellings []string
+	// codes holds its LOINC and SNOMED CT codes.
+	codes []string
+	// namePattern matches a part of its names, which are in upper case and one per line.
+	namePattern interface{ MatchString(string) bool }
 	// isInherited is true if a later result cannot outdate an abnormal one.
 	isInherited bool
 }
 
 var patientTests = []patientTest{
-	{"DPYD", []string{"79719-1"}, []string{"DPYD", "DIHYDROPYRIMIDINE DEHYDROGENASE"}, true},
-	{"UGT1A1", nil, []string{"UGT1A1"}, true},
+	{"DPYD", []string{"79719-1"}, lazyregexp.New(`DPYD|DIHYDROPYRIMIDINE DEHYDROGENASE|\bDPD (PHENOTYP|GENOTYP|ACTIVITY|ENZYME|DEFICIEN|STATUS)`), true},
+	{"UGT1A1", nil, lazyregexp.New(`UGT1A1`), true},
 	{"LVEF", strings.Fields("10230-1 18043-0 18044-8 18045-5 18046-3 18047-1 18048-9 18049-7 77889-4 77890-2 77891-0 77892-8 " +
-		"79990-8 79991-6 79992-4 79993-2 8806-2 8807-0 8808-8 8809-6 8810-4 8811-2 8812-0 250908004"), []string{"LVEF", "LV EF", "EJECTION FRACTION"}, false},
+		"79990-8 79991-6 79992-4 79993-2 8806-2 8807-0 8808-8 8809-6 8810-4 8811-2 8812-0 250908004"),
+		lazyregexp.New(`(?m)LV[ -]?EF|EJECTION FRACTION|^(ECHO )?EF([ (),%]|ESTIMATED|CALCULATED|BIPLANE|SIMPSON|[23]D)*$`), false},
 }
 
 // excludingDiagnoses holds the diagnoses that imply a qualifier. name matches the phrase that states one, and code an ICD-10 code without its dot.
@@ -111,8 +114,7 @@ var otherChamberPattern = lazyregexp.New(`RIGHT|\bRV\b|ATRI|GALLBLADDER`)
 
 func (t patientTest) isNamedBy(concepts ...concept) bool {
 	name := strings.ToUpper(joinNames(concepts...))
-	return hasAnyCode(concepts, t.codes...) ||
-		slices.ContainsFunc(t.spellings, func(spelling string) bool { return strings.Contains(name, spelling) }) && !otherChamberPattern.MatchString(name)
+	return hasAnyCode(concepts, t.codes...) || t.namePattern.MatchString(name) && !otherChamberPattern.MatchString(name)
 }
 
 // listResults returns a result for each Observation and component whose code, gene or value names t, whatever the type of its value.

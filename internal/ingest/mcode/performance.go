@@ -23,7 +23,8 @@ var (
 	// karnofskyCodes holds the LOINC code of the Karnofsky score.
 	karnofskyCodes = []string{"89243-0"}
 	// ecogNamePattern matches a whole name of the scale. ECoG is also an electrocorticogram, whose value is no score.
-	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|zubrod|who|ps|performance|status|scale|score|grade)[ /()-]*)+$`)
+	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|eastern co-?operative oncology group|zubrod|who|ps|performance|status|scale|score|grade|assessment|finding|result|value|` +
+		`observable entity|0 ?(-|to) ?[45])[ /():,-]*)+$`)
 )
 
 // mentionsAny reports whether a name of c contains one of words, which are in lower case.
@@ -36,7 +37,7 @@ func (c concept) mentionsAny(words ...string) bool {
 }
 
 func (c concept) namesECOG() bool {
-	return c.mentionsAny("ecog", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, ecogNamePattern.MatchString)
+	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, ecogNamePattern.MatchString)
 }
 
 // readOtherScale makes a Karnofsky or Lansky score a review item, because the tables that convert it to an ECOG score disagree.

@@ -1,6 +1,9 @@
 package timeline
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+)
 
 // A performance status describes a course if it is from at most these numbers of days before or after its start.
 const (
@@ -27,6 +30,18 @@ func HasPoorECOG(statuses []PerformanceStatus, start Date) bool {
 		}
 	}
 	return SelectECOG(statuses, start) == poor
+}
+
+// HasUnclearECOG reports whether a status is near start, but those that SelectECOG selects are unread, or disagree on whether it is poor.
+func HasUnclearECOG(statuses []PerformanceStatus, start Date) bool {
+	anyStatuses, readStatuses := slices.Clone(statuses), slices.Clone(statuses)
+	for index, status := range statuses {
+		anyStatuses[index].ECOG = "any"
+		if status.IsPoor || status.ECOG != "" {
+			readStatuses[index].ECOG = strconv.FormatBool(status.IsPoor)
+		}
+	}
+	return SelectECOG(anyStatuses, start) != "" && SelectECOG(readStatuses, start) == ""
 }
 
 // SelectECOG returns the ECOG of a course: that of the latest status up to start, or else of the first one after it.
