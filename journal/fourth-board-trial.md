@@ -56,6 +56,9 @@ and [`adjuvant` extended to every drug of a text](bugs/bug-adjuvant-extends-to-l
 That is the cost of [leaving a failure open](uncertain-history.md). Four others get a suggestion where the release escalates. One of them is misleading:
 `previously treated lung adenocarcinoma` without a line or a drug gets a set with a first-line regimen, on first-line results. The word selects no patients.
 
+**The confounding study with a new seed** (`oncopool evaluate --studies confounding --seed 90210`) meets 16 of its 17 targets, with at most 3.5% wrong sets and no overstated probability.
+It misses that of the bias: 1.13 points against 1, with 9 rare regimens beside a better standard. A first run with half the trials had 1.06, and also just missed the highest coverage of 98%. This is open.
+
 ## The questions
 
 All are in stage IV, except 18 (II), 31 and 47 (III).
