@@ -70,11 +70,13 @@ var defects = []defect{
 	},
 	{
 		name: "vote-from-empty-disk", faults: "wipe-store-in-cold-start", promise: "saved",
-		// The coordinators' rollback check is off. It would find the loss and refuse every request, which hides it from the checker.
+		// The coordinators' rollback check and the suspension of access are off. Each would find the loss and refuse every request, which hides it from the checker.
 		processConditions: []patch{{
 			"internal/store/storeclient/rollback.go",
 			"if g.err == nil {\n\t\tg.err = kv.ErrRolledBack",
 			"if false {\n\t\tg.err = kv.ErrRolledBack",
+		}, {
+			"internal/identity/auth/authenticator.go", "return ErrSuspended", "return nil",
 		}},
 		// A store node trusts its disk and skips recovery.
 		bug: []patch{{
