@@ -56,6 +56,8 @@ type course struct {
 	ecog                       string
 	alterations                []profile.Biomarker
 	hasEarlierLine             bool
+	// cancerType is the first criterion of cancerTypes, or that of the cancer whose lines the course continues.
+	cancerType int32
 }
 
 func (c *Cases) parseCourse(fields []string) (*course, error) {
@@ -103,9 +105,38 @@ func (c *Cases) parseTreatment(therapy, regimenText string) *treatment {
 	return parsed
 }
 
+func (c *course) hasRelatedType(other *course) bool {
+	return slices.Contains(c.cancerTypes, other.cancerTypes[0]) || slices.Contains(other.cancerTypes, c.cancerTypes[0])
+}
+
+// linkHistologies sets the cancerType of one patient's courses. A type whose lowest stated line
+// directly follows a line of another type of the same organ is the same cancer.
+func linkHistologies(courses []*course) {
+	courses = slices.DeleteFunc(slices.Clone(courses), func(c *course) bool { return len(c.cancerTypes) == 0 })
+	for _, c := range courses {
+		c.cancerType = c.cancerTypes[0]
+	}
+	courses = slices.DeleteFunc(courses, func(c *course) bool { return c.isSupportive })
+	getOrgan := func(c *course) int32 { return c.cancerTypes[len(c.cancerTypes)-1] }
+	for _, first := range slices.SortedStableFunc(slices.Values(courses), func(a, b *course) int { return a.statedLine - b.statedLine }) {
+		hasLowerLine := func(other *course) bool { return other.hasRelatedType(first) && other.statedLine < first.statedLine }
+		index := slices.IndexFunc(courses, func(other *course) bool {
+			return other.statedLine == first.statedLine-1 && getOrgan(other) == getOrgan(first) && !(first.startDay < other.startDay)
+		})
+		if first.statedLine < 2 || index < 0 || slices.ContainsFunc(courses, hasLowerLine) {
+			continue
+		}
+		for _, other := range courses {
+			if other.hasRelatedType(first) {
+				other.cancerType = courses[index].cancerType
+			}
+		}
+	}
+}
+
 // precedes reports whether c is an earlier line of the cancer of later.
 func (c *course) precedes(later *course) bool {
-	if !slices.Contains(c.cancerTypes, later.cancerTypes[0]) && !slices.Contains(later.cancerTypes, c.cancerTypes[0]) {
+	if !c.hasRelatedType(later) && c.cancerType != later.cancerType {
 		return false
 	}
 	areBothThird := c.statedLine == 3 && later.statedLine == 3
@@ -117,6 +148,9 @@ func (c *course) precedes(later *course) bool {
 
 // addRefinements completes the criteria of each row. courses is indexed by patient.
 func (c *Cases) addRefinements(courses [][]*course) {
+	for _, own := range courses {
+		linkHistologies(own)
+	}
 	for index := range c.rows {
 		row := &c.rows[index]
 		for _, other := range courses[row.patient] {

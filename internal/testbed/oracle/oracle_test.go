@@ -122,3 +122,18 @@ d,LUAD,IV,1,carboplatin+bevacizumab,PD,
 		t.Errorf("the partners and exclusions are %s, expected %s", actual, expected)
 	}
 }
+
+func TestCountFollowsLinesAcrossHistologiesOfOneOrgan(t *testing.T) {
+	definition := &definition.Definition{Therapies: []eligibility.Therapy{{Name: "platinum"}, {Name: "taxane"}}, Vocabulary: vocabulary.BuiltinVocabulary()}
+	for laterRows, expectedCount := range map[string]int32{
+		"a,SCLC,,2,taxane,PR,":                       1,
+		"a,SCLC,,3,taxane,PR,":                       0,
+		"a,PRAD,,2,taxane,PR,":                       0,
+		"a,SCLC,,1,taxane,PR,\na,SCLC,,2,taxane,PR,": 0,
+	} {
+		cases := require.Value(ReadCases(strings.NewReader(header+"a,LUAD,,1,platinum,PD,\n"+laterRows), definition, nil))
+		if count := cases.Count(profile.Profile{After: "platinum"}, nil).PatientCount; count != expectedCount {
+			t.Errorf("%q: %d patients are after platinum, expected %d", laterRows, count, expectedCount)
+		}
+	}
+}
