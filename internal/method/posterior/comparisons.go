@@ -66,6 +66,12 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 	}
 }
 
+// clampToFixed is convertToFixed for a term of the virtual counts, which a valid packet's overlaps can make arbitrarily large.
+// The conversion of a value beyond int64 depends on the processor.
+func clampToFixed(value float64) int64 {
+	return convertToFixed(min(max(value, -maxVirtualTerm), maxVirtualTerm))
+}
+
 // addVirtualStratum follows stratum.setVirtualCounts.
 func (g *groupSums) addVirtualStratum(block *evidence.Packet, s *stratum) {
 	var rates, levels [document.MaxTherapyCount]float64
@@ -84,14 +90,14 @@ func (g *groupSums) addVirtualStratum(block *evidence.Packet, s *stratum) {
 		c, share := &g.cells[therapy].strata, weight*counts[index]/total
 		c.courses += convertToFixed(weight * float64(getCourseCount(block, int(therapy))))
 		c.overlap += convertToFixed(weight * float64(block.Overlap[therapy]) / evidence.StratumScale)
-		c.ownPairs += convertToFixed(share * counts[index])
-		c.residual += convertToFixed(weight * (s.scores[index] - float64(counts[index]*(rates[index]-meanRate))))
+		c.ownPairs += clampToFixed(share * counts[index])
+		c.residual += clampToFixed(weight * (s.scores[index] - float64(counts[index]*(rates[index]-meanRate))))
 		start := getPairIndex(int(therapy), 0)
 		pairs, distances := g.strata.pairs[start:], g.strata.distances[start:]
 		for otherIndex, other := range s.therapies[:index] {
 			pairWeight, difference := share*counts[otherIndex], levels[index]-levels[otherIndex]
-			pairs[other] += convertToFixed(pairWeight)
-			distances[other] += convertToFixed(pairWeight * difference * difference)
+			pairs[other] += clampToFixed(pairWeight)
+			distances[other] += clampToFixed(pairWeight * difference * difference)
 		}
 	}
 }

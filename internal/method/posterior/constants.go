@@ -164,8 +164,10 @@ const (
 const (
 	// fixedPointScale is the number of integer units in 1.
 	fixedPointScale = 1 << 24
-	iterationCount  = 3
-	drawCount       = 1024
+	// maxVirtualTerm keeps the sum of a term over 2^19 blocks within int64.
+	maxVirtualTerm = 1 << 20
+	iterationCount = 3
+	drawCount      = 1024
 	// scalingStepCount steps restore the overlaps in a pattern, in which minAffinity keeps each therapy connected.
 	scalingStepCount, minAffinity = 10, 0.001
 	// A hypothesis below minHypothesisWeight of the most probable one is left out.

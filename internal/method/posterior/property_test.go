@@ -68,7 +68,7 @@ func requireValidSelection(t *testing.T, fit *posterior.Posterior, constraints p
 func TestFrozenArithmetic(t *testing.T) {
 	for methodVersion, expected := range map[int]string{
 		4: "a603db43ce5b52bd44fc040e3f6fa94f554ef9987a612549c1262888525e925f",
-		5: "50c1b516c3b0f91f71812adc69cbcb4af8001b0cf2979e5a52f04dd106fd28e8",
+		5: "023af592f348173f300f780684c5d3aaab103d419e84775228be3b25d461d7af",
 	} {
 		digest := sha256.New()
 		for seed := range uint64(300) {

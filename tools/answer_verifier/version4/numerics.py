@@ -10,6 +10,7 @@ Vector = list[float]
 Matrix = list[Vector]
 
 FIXED_POINT_SCALE = 16777216
+MAX_VIRTUAL_TERM = 1048576.0
 
 
 def dot(x: Iterable[float], y: Iterable[float]) -> float:
@@ -19,6 +20,10 @@ def dot(x: Iterable[float], y: Iterable[float]) -> float:
 
 def to_fixed(x: float) -> int:
     return int(x * FIXED_POINT_SCALE)
+
+
+def clamp_to_fixed(x: float) -> int:
+    return to_fixed(min(max(x, -MAX_VIRTUAL_TERM), MAX_VIRTUAL_TERM))
 
 
 def to_real(i: int) -> float:

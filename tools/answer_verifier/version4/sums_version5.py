@@ -4,7 +4,7 @@ from math import sqrt
 
 from ..document import JsonObject
 from ..pooling import sum_in_order
-from .numerics import Vector, dot, to_fixed
+from .numerics import Vector, clamp_to_fixed, dot, to_fixed
 from .sums import Group, compute_block_weight, compute_noisy_weight, fit_virtual_stratum, list_course_counts
 
 
@@ -44,12 +44,12 @@ class GroupVersion5(Group):
             cell, share = self.cells[a], w * x[i] / total
             cell.SC += to_fixed(w * c[i])
             cell.SO += to_fixed(w * o[i])
-            cell.SP += to_fixed(share * x[i])
-            cell.SR += to_fixed(w * (e[i] - x[i] * (p[i] - mean)))
+            cell.SP += clamp_to_fixed(share * x[i])
+            cell.SR += clamp_to_fixed(w * (e[i] - x[i] * (p[i] - mean)))
             for j, b in enumerate(compared[:i]):
                 y, d = share * x[j], levels[i] - levels[j]
-                self.SW[a][b] += to_fixed(y)
-                self.SD[a][b] += to_fixed(y * d * d)
+                self.SW[a][b] += clamp_to_fixed(y)
+                self.SD[a][b] += clamp_to_fixed(y * d * d)
 
     def add_noisy_packet(self, packet: JsonObject, used: list[int], is_single_stratum: bool) -> None:
         P, s, r, c = packet["patient_count"], packet["noise_variance"], packet["responders"], list_course_counts(packet)
