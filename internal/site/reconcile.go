@@ -289,6 +289,7 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 	s.servingMutex.Unlock()
 	if isChanged {
 		s.recordSwitch()
+		s.hasServed.Store(true)
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
 		if s.ownsProcess {
 			go hugepages.CollapseHeap() // It can take seconds on a busy machine.

@@ -18,9 +18,10 @@ func (r *responder) recordRefusal(queryHash wire.QueryHash) {
 	}
 }
 
-// recordSwitch follows a change of the served version, mode or definition.
-func (r *responder) recordSwitch() {
-	if config.GetNetworkVersion() >= refusalRecordsNetworkVersion {
-		r.auditLog.RecordSwitch(r.getTime())
+// recordSwitch follows a change of the served version, mode or definition, and a stop. It records nothing until the
+// process has served a version: no reply precedes that, so the record would only excuse a hidden packet.
+func (s *site) recordSwitch() {
+	if s.hasServed.Load() && config.GetNetworkVersion() >= refusalRecordsNetworkVersion {
+		s.auditLog.RecordSwitch(s.getTime())
 	}
 }

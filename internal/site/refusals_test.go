@@ -30,7 +30,7 @@ func TestStatementHasTheRefusalsOfItsQuery(t *testing.T) {
 	for group, queryID := range []string{"first", "second"} {
 		request := wire.AttestationRequest{QueryHash: wire.NewQueryHash(queryID), ProfileKey: getGroupKey(group), CreatedAt: time.Now().Unix()}
 		statement := require.Value(source.BuildStatement(t.Context(), request))
-		require.Equal(t, [2]int{len(statement.RefusalTimes), len(statement.SwitchTimes)}, [2]int{2 * group, 2})
+		require.Equal(t, [2]int{len(statement.RefusalTimes), len(statement.SwitchTimes)}, [2]int{2 * group, 1}) // The start is no switch.
 	}
 	require.Equal(t, len(n.listEvents(archive.AuditFilter{QueryID: "second"})), 1)
 }

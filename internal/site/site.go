@@ -77,6 +77,8 @@ type site struct {
 	servingMutex sync.Mutex
 	// isStopping keeps current nil. servingMutex guards it.
 	isStopping bool
+	// hasServed is set once the process has served a version.
+	hasServed atomic.Bool
 
 	// reconcileMutex guards the fields below.
 	reconcileMutex  sync.Mutex
@@ -233,6 +235,7 @@ func (s *site) serve(ctx context.Context, runtime node.Runtime) error {
 	s.isStopping = true
 	s.current.Store(nil)
 	s.servingMutex.Unlock()
+	s.recordSwitch() // The next process can serve something else.
 	s.returnBlock(streamContext)
 	closeStreams()
 	s.tasks.Wait()

@@ -4,5 +4,6 @@
 
 **Fix.** From network version 5 the log has each refusal for a requester or the budget, and each change of the version, mode or definition. The statement lists those times, and the export omits them.
 Repeating a refusal from memory would not cover a packet that came first, and accepting every refusal would hide a hidden packet.
+The first version of this fix also logged a site's start, so a packet that a coordinator hid within 5 s of it passed as `sent, not included`. The broken build `hidden-packet` showed that. The site now logs its stop instead.
 
 **Tests.** `TestStatementHasTheRefusalsOfItsQuery`, `TestVerdicts`. **Cost:** 17 bytes and one buffered write for each such refusal.
