@@ -83,8 +83,9 @@ func RunSupervised(t *testing.T, test func(), arguments ...string) {
 	for len(exited) == 0 {
 		require.NoError(t, s.serveNotification())
 	}
+	err := <-exited // Only the receive orders the child's output before its use.
 	t.Log(output.String())
-	require.NoError(t, <-exited)
+	require.NoError(t, err)
 }
 
 func installFilter() (listener int, _ error) {
