@@ -1,8 +1,8 @@
-"""Check that verify_answer.py and oncopool verify reject altered documents.
+"""Check that verify_answer.py and oncopool verify reject altered documents, and that they agree on which packets documents are valid.
 
     check_tampering.py ONCOPOOL DIRECTORY        (written by ONCOPOOL evaluate --write-documents)
 
-An altered packets document gets valid std_error values and a matching packets_sha256, so only the recomputation can reject it.
+An altered packets document gets valid std_error values and a matching packets_sha256, so that neither is the cause of its rejection.
 """
 
 import hashlib
@@ -13,30 +13,34 @@ import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from answer_verifier.document import JsonObject, render_json
-from verify_answer import ANSWER_BUILDERS, list_pairs, verify_answer
+from answer_verifier.validation import compute_std_errors
+from verify_answer import ANSWER_BUILDERS, DOCUMENT_ERRORS, list_pairs, verify_answer
 
 SAMPLING_INTERVAL = 53
 COPY_SUFFIX = " (copy)"
 
 
-def generate_alterations(value: Any) -> Iterator[Any]:
-    """Yield copies of value with one scalar changed. Of a list, the first element is changed or removed."""
+def generate_alterations(value: Any, increments: tuple[int, ...] = (1,)) -> Iterator[Any]:
+    """Yield copies of value with one scalar changed, an integer by each of increments. Of a list, the first element is changed or removed."""
     if isinstance(value, dict):
-        yield from (value | {key: altered} for key, item in value.items() for altered in generate_alterations(item))
+        yield from (value | {key: altered} for key, item in value.items() for altered in generate_alterations(item, increments))
     elif isinstance(value, list):
         yield value[1:] if value else ["x"]
-        yield from ([altered, *value[1:]] for item in value[:1] for altered in generate_alterations(item))
+        yield from ([altered, *value[1:]] for item in value[:1] for altered in generate_alterations(item, increments))
     elif isinstance(value, bool):
         yield not value
     elif isinstance(value, str):
         yield value + "x"
+    elif isinstance(value, float):
+        yield value + 0.000001
     else:
-        yield value + (0.000001 if isinstance(value, float) else 1)
+        yield from (value + increment for increment in increments)
 
 
 def render_without_suffix(value: JsonObject) -> bytes:
@@ -80,7 +84,7 @@ def list_accepting_verifiers(executable: str, answer_bytes: bytes, packets_bytes
     verifiers = ["oncopool verify"] if exit_code == 0 else []
     try:
         verify_answer(answer_bytes, packets_bytes)
-    except ValueError:
+    except DOCUMENT_ERRORS:
         return verifiers
     return [*verifiers, "verify_answer.py"]
 
@@ -88,8 +92,9 @@ def list_accepting_verifiers(executable: str, answer_bytes: bytes, packets_bytes
 def count_rejections(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
     """Count the alterations of a pair of documents by kind. Exit unless both verifiers accept the original and nothing else."""
     original = [path.read_bytes() for path in paths]
-    if len(list_accepting_verifiers(executable, *original)) != 2:
-        sys.exit(f"{paths[0]}: a verifier rejected the unaltered documents")
+    for documents in (original, [b" " + document.replace(b',"warnings":', b',\n\t"warnings" : ') + b"\r\n" for document in original]):
+        if len(list_accepting_verifiers(executable, *documents)) != 2:
+            sys.exit(f"{paths[0]}: a verifier rejected the unaltered documents, or those with further whitespace")
     rejection_counts: Counter[str] = Counter()
     for kind, answer_bytes, packets_bytes in generate_tampered_pairs(*original):
         if verifiers := list_accepting_verifiers(executable, answer_bytes, packets_bytes):
@@ -98,11 +103,47 @@ def count_rejections(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
     return rejection_counts
 
 
+def select_varied_pairs(pairs: list[tuple[Path, Path]]) -> Iterator[tuple[Path, Path]]:
+    """Yield, for each method version and each member of a document or its first packet, the smallest pair that has figures and that member."""
+    covered: set[tuple[int, str]] = set()
+    for answer_path, packets_path in sorted(pairs, key=lambda pair: pair[1].stat().st_size):
+        answer = json.loads(answer_path.read_bytes())
+        if answer["ranking"] or answer.get("unranked"):
+            document = json.loads(packets_path.read_bytes())
+            if members := {(document["method_version"], name) for name in document | document["packets"][0]} - covered:
+                covered |= members
+                yield answer_path, packets_path
+
+
+def count_agreements(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
+    """Count the valid and the invalid alterations of a packets document, each with the answer that follows from it. Exit if the verifiers disagree."""
+    original_answer, original = (json.loads(path.read_bytes()) for path in paths)
+    counts: Counter[str] = Counter()
+    for document in generate_alterations(original, increments=(-1, 1, 1000)):
+        answer = original_answer
+        with suppress(*DOCUMENT_ERRORS):  # The builders do not validate, so some invalid documents give no answer.
+            document["packets"] = [packet | {"std_error": compute_std_errors(packet)} for packet in document["packets"]]
+            answer = ANSWER_BUILDERS[document["method_version"]](document)
+        packets_bytes = render_json(document).encode()
+        answer_bytes = render_json(answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}).encode()
+        verifiers = list_accepting_verifiers(executable, answer_bytes, packets_bytes)
+        if len(verifiers) == 1:
+            sys.exit(f"{paths[1]}: only {verifiers[0]} accepted the alteration {packets_bytes.decode()}")
+        counts["valid" if verifiers else "invalid"] += 1
+    return counts
+
+
 def main() -> int:
     executable, directory = sys.argv[1:]
+    pairs = list_pairs(Path(directory))
     with ProcessPoolExecutor() as executor:
-        rejection_counts = sum(executor.map(partial(count_rejections, executable), list_pairs(Path(directory))[::SAMPLING_INTERVAL]), Counter[str]())
+        agreement_counts = sum(executor.map(partial(count_agreements, executable), select_varied_pairs(pairs)), Counter[str]())
+        print(f"altered packets with their own answers, on which the verifiers agree: {dict(agreement_counts)}")
+        rejection_counts = sum(executor.map(partial(count_rejections, executable), pairs[::SAMPLING_INTERVAL]), Counter[str]())
     print(f"altered documents, all rejected: {dict(rejection_counts)}")
+    if len(agreement_counts) != 2:
+        print("expected both valid and invalid alterations of the packets", file=sys.stderr)
+        return 1
     if len(rejection_counts) != 3 * len(ANSWER_BUILDERS):
         print("expected altered answers, altered packets and repeated sites of every method version", file=sys.stderr)
         return 1

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from answer_verifier import version1, version2
 from answer_verifier.document import JsonObject, render_json
-from answer_verifier.validation import check_document, remove_whitespace
+from answer_verifier.validation import check_document, check_notes_are_used, remove_whitespace
 from answer_verifier.version4 import answer as version4
 
 ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
@@ -31,7 +31,9 @@ def recompute_answer(packets_bytes: bytes) -> JsonObject:
     if document["method_version"] not in ANSWER_BUILDERS:
         raise ValueError(f"method_version is {document['method_version']}, expected one of {list(ANSWER_BUILDERS)}")
     check_document(document, packets_bytes)
-    return ANSWER_BUILDERS[document["method_version"]](document) | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+    answer = ANSWER_BUILDERS[document["method_version"]](document)
+    check_notes_are_used(document, answer)
+    return answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
 
 
 def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> None:

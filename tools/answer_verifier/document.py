@@ -2,8 +2,8 @@
 
 import json
 import re
-import time
 from collections.abc import Callable
+from datetime import datetime, timedelta
 from itertools import pairwise
 from typing import Any
 
@@ -25,6 +25,10 @@ def check_sites(document: JsonObject) -> None:
         raise ValueError("the sites of packets differ from the sites whose state is included")
 
 
+def format_time(time: datetime) -> str:
+    return time.isoformat() + "Z"
+
+
 def build_query_members(document: JsonObject) -> JsonObject:
     return {key: document[key] for key in ("query_id", "created_at", "profile")}
 
@@ -44,7 +48,7 @@ def build_site_members(document: JsonObject, get_bound: Callable[[JsonObject], i
     by_state = {state: [site for site in sites if site["state"] == state] for state in SITE_STATES}
     members: JsonObject = {}
     if import_times := [site["imported_at"] for site in by_state["included"]]:
-        oldest, newest = (time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(select(import_times))) for select in (min, max))
+        oldest, newest = (format_time(datetime(1970, 1, 1) + timedelta(seconds=select(import_times))) for select in (min, max))
         members["evidence_age"] = {"oldest": oldest, "newest": newest}
     members["regions"] = []
     for region in sorted({site["region"] for site in sites}):

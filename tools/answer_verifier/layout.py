@@ -3,10 +3,12 @@
 from typing import Any
 
 from .document import SITE_STATES, JsonObject
+from .notes import ENDPOINT_NOTES
 
 # A layout is str, bool, float, a range of integers, a tuple of permitted strings, a list with the layout of each item,
 # or a dict with the layout of each member. A member whose name ends with "?" may be absent, and is never empty, 0 or false.
 INT32, INT64 = range(-2**31, 2**31), range(-2**63, 2**63)
+YEAR_1_UNIX_SECONDS = -62135596800
 ABSTENTION_REASONS = ("endpoint_not_recorded", "dimension_not_recorded", "withheld")
 REASONS = (
     "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply", "duplicate", "unavailable", "shed",
@@ -34,7 +36,7 @@ def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
 
     profile = {
         "cancer_type?": str, "biomarkers": BIOMARKERS, "stage?": str, "line?": INT64,
-        **include_from(2, {"endpoint": str}), "context?": BIOMARKERS, "prior_therapies?": [str],
+        **include_from(2, {"endpoint": tuple(ENDPOINT_NOTES)}), "context?": BIOMARKERS, "prior_therapies?": [str],
         **include_from(4, {"qualifiers?": [str], "context_cancer_type?": str, "after?": str, "ecog?": str, "therapy_level?": str}),
     }
     version1_guidance = {"excluded_therapies": [str], "targeted_therapies": [str], "off_target_therapies": [str]}
@@ -55,7 +57,7 @@ def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
 
 
 def build_site_layout(method_version: int, state: str) -> JsonObject:
-    layout: JsonObject = {"site": str, "region": str, "imported_at": INT64, "state": SITE_STATES}
+    layout: JsonObject = {"site": str, "region": str, "imported_at": range(YEAR_1_UNIX_SECONDS, 2**63), "state": SITE_STATES}
     is_unheard = state in ("refused", "missing")
     if is_unheard:
         layout["reason"] = ("", *REASONS)

@@ -8,7 +8,7 @@ UNKNOWN_BOUND = 16777217
 
 def get_unheard_bound(document: JsonObject, site: JsonObject) -> int:
     """Return the part of U that site contributes, apart from the 2^44 of an unknown bound."""
-    if site.get("reason") == "withheld":
+    if site["state"] == "abstained" and site.get("reason") == "withheld":
         return next(int(entry["bound"]) for entry in document["withheld"] if entry["site"] == site["site"])
     is_ignored = site["state"] in HEARD_STATES or site["reason"] == "duplicate" and document["method_version"] < 3
     return 0 if is_ignored else int(site["catalog_bound"])

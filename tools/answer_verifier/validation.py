@@ -8,7 +8,7 @@ from itertools import pairwise
 from math import sqrt
 from typing import Any
 
-from .document import JsonObject, render_json
+from .document import JsonObject, format_time, render_json
 from .layout import CASE_MIX, SECTION_NAMES, check_layout
 from .pooling import compute_variance, round6
 
@@ -89,18 +89,23 @@ def check_sections(packet: JsonObject, therapy_count: int) -> None:
     require_condition(is_subsequence(unpaid, absent_sections), "unpaid_sections is out of order, or names a section that the packet has")
 
 
+def compute_std_errors(packet: JsonObject) -> list[float]:
+    return [round6(sqrt(compute_variance(max(r, 0) + 1, max(f, 0) + 1))) for r, f in zip(packet["responders"], packet["non_responders"])]
+
+
 def check_packet(packet: JsonObject, therapy_count: int) -> None:
     check_release_id(packet)
     check_counts(packet, packet["noise_variance"], therapy_count)
     check_sections(packet, therapy_count)
-    expected = [round6(sqrt(compute_variance(max(r, 0) + 1, max(f, 0) + 1))) for r, f in zip(packet["responders"], packet["non_responders"])]
-    if packet["std_error"] != expected:
+    if packet["std_error"] != (expected := compute_std_errors(packet)):
         raise ValueError(f"std_error is {packet['std_error']}, expected {expected}")
 
 
 def check_guidance(document: JsonObject) -> None:
     therapies = document["therapies"]
     require_condition(len(therapies) <= 64, f"therapies has {len(therapies)} items, expected at most 64")
+    require_condition(len(set(therapies)) == len(therapies), "therapies has a repeated name")
+    require_condition(all(document.get("standings", [])), "standings has an empty item")
     for name in ("drugs", "standings", "therapy_notes", "assessments"):
         require_condition(len(document.get(name, therapies)) == len(therapies), f"{name} does not have {len(therapies)} items")
     for name in ("excluded_therapies", "targeted_therapies", "off_target_therapies"):
@@ -111,12 +116,20 @@ def check_guidance(document: JsonObject) -> None:
         require_condition(is_possible, f"rules_version {document['rules_version']!r} is impossible under method_version {document['method_version']}")
 
 
+def check_notes_are_used(document: JsonObject, answer: JsonObject) -> None:
+    """Raise ValueError if therapy_notes has a note that answer, the recomputed one, cannot show."""
+    row_names = {row["therapy"] for row in answer["ranking"] + answer.get("unranked", [])}
+    for t, (name, note) in enumerate(zip(document["therapies"], document.get("therapy_notes", []))):
+        is_required = "assessments" in document and "required_for" in document["assessments"][t]
+        require_condition(not note or name in row_names or is_required and bool(row_names), f"therapy_notes has a note for {name}, which has no row")
+
+
 def check_document(document: JsonObject, packets_bytes: bytes) -> None:
     """Raise ValueError unless document, as parsed from packets_bytes, is valid. The answer builders check the order of the sites, and withheld."""
     check_layout(document)
     require_condition(render_json(document).encode() == packets_bytes, "the packets document has a repeated member, or another encoding of a value")
     created_at = document["created_at"]
-    require_condition(datetime.strptime(created_at, "%Y-%m-%dT%H:%M:%SZ").isoformat() + "Z" == created_at, f"created_at {created_at} lacks leading zeros")
+    require_condition(format_time(datetime.strptime(created_at, "%Y-%m-%dT%H:%M:%SZ")) == created_at, f"created_at {created_at} lacks leading zeros")
     check_guidance(document)
     for packet in document["packets"]:
         try:

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,8 @@ var (
 
 // firstVersion5Rules is the RulesVersion of the first release with method version 5.
 const firstVersion5Rules = 12
+
+var rulesVersionPattern = regexp.MustCompile(`^[0-9]+(\+[0-9a-f]{16})?$`)
 
 // VerifyAssessments applies the clinical rules under network to the profile of the packets document. It returns nil only if that
 // reproduces both documents. Verify takes the recorded assessments and warnings as inputs instead.
@@ -59,7 +62,7 @@ func checkRulesVersion(packetsJSON []byte, methodVersion int, network *definitio
 	switch {
 	case methodVersion < MethodVersion4:
 		return ErrEarlierRules
-	case err != nil || version > newestVersion || methodVersion >= MethodVersion5 && version < firstVersion5Rules:
+	case err != nil || !rulesVersionPattern.MatchString(recorded.RulesVersion), version > newestVersion || methodVersion >= MethodVersion5 && version < firstVersion5Rules:
 		return fmt.Errorf("rules_version %q of method version %d is unknown to this release", recorded.RulesVersion, methodVersion)
 	case version < newestVersion:
 		return ErrEarlierRules

@@ -43,7 +43,7 @@ func TestAlteredAssessmentsFailOnlyUnderTheRules(t *testing.T) {
 
 func TestImpossibleRulesVersionIsNoReasonToSkipTheRules(t *testing.T) {
 	record, member := newAssessedRecord(definition.DefaultDefinition(), ""), func(version string) []byte { return []byte(`"rules_version":"` + version + `"`) }
-	for _, version := range []string{"11", "9999", ""} {
+	for _, version := range []string{"11", "9999", "", eligibility.RulesVersion + "+x"} {
 		packetsJSON := bytes.Replace(record.PacketsJSON(), member(eligibility.RulesVersion), member(version), 1)
 		err := answer.VerifyAssessments(record.AnswerJSON(), packetsJSON, definition.DefaultDefinition())
 		if err == nil || errors.Is(err, answer.ErrEarlierRules) || errors.Is(err, answer.ErrOtherDefinition) {

@@ -43,6 +43,10 @@ func TestVerifyNamesWhatWasChanged(t *testing.T) {
 		{false, `"excess":[-22,0,22,0]`, `"excess":[38,0,-38,0]`, `"ranking"`},
 		{false, `"standings":["eligible",`, `"standings":[`, "have 3 and 4 items"},
 		{false, `"targeted"`, `"failed"`, `"status"`},
+		{false, `"targeted"`, `""`, `the standing of "egfr_inhibitor" is empty`},
+		{false, `"endpoint":"response"`, `"endpoint":"cure"`, `endpoint "cure" is unknown`},
+		{false, `"egfr_inhibitor"`, `"taxane"`, "therapies has a repeated name"},
+		{false, `"imported_at":`, `"imported_at":-100000000000,"other":`, "before the year 1"},
 		{false, `"therapies":[`, `"therapies":[` + strings.Repeat(`"a",`, 64), "68 therapies exceed the limit"},
 	} {
 		changedAnswer, changedPackets := answerJSON, packetsJSON

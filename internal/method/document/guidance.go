@@ -3,6 +3,7 @@ package document
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 )
 
@@ -21,6 +22,9 @@ func ParseGuidance(q *Query, packetsJSON []byte) (g Guidance, err error) {
 	}
 	if len(g.Standings) != len(q.Therapies) || len(g.Notes) != len(q.Therapies) {
 		return g, fmt.Errorf("standings and therapy_notes have %d and %d items, expected %d", len(g.Standings), len(g.Notes), len(q.Therapies))
+	}
+	if therapy := slices.Index(g.Standings, ""); therapy >= 0 {
+		return g, fmt.Errorf("the standing of %q is empty", q.Therapies[therapy])
 	}
 	return g, nil
 }

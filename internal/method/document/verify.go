@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 )
@@ -68,6 +69,15 @@ func ParsePackets(packetsJSON []byte) (*Query, error) {
 	}
 	if len(d.Therapies) > MaxTherapyCount {
 		return nil, fmt.Errorf("%d therapies exceed the limit of %d", len(d.Therapies), MaxTherapyCount)
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(d.Therapies)))) != len(d.Therapies) {
+		return nil, errors.New("therapies has a repeated name")
+	}
+	if _, isKnown := endpointNotes[d.Profile.Endpoint]; !isKnown && !d.isVersion1() {
+		return nil, fmt.Errorf("endpoint %q is unknown", d.Profile.Endpoint)
+	}
+	if d.CreatedAt.Year() < 1 || slices.ContainsFunc(d.SiteEntries, func(e siteEntry) bool { return e.ImportedAt < (time.Time{}).Unix() }) {
+		return nil, errors.New("created_at or an imported_at is before the year 1")
 	}
 	if d.hasDrugs() && len(d.Drugs) != len(d.Therapies) {
 		return nil, fmt.Errorf("drugs has %d items, expected %d", len(d.Drugs), len(d.Therapies))

@@ -44,9 +44,13 @@ def generate_figure_warnings(result: Result, decision: Decision) -> Iterator[Jso
         yield {"code": "therapy_needs_more_patients", "therapy": name, "message": message}
 
 
+def count_abstentions(document: JsonObject, reason: str) -> int:
+    return sum(site["state"] == "abstained" and site.get("reason") == reason for site in document["sites"])
+
+
 def generate_warnings(result: Result) -> Iterator[JsonObject]:
     document = result.document
-    count, site_count = sum(site.get("reason") == "endpoint_not_recorded" for site in document["sites"]), len(document["sites"])
+    count, site_count = count_abstentions(document, "endpoint_not_recorded"), len(document["sites"])
     endpoint = document["profile"]["endpoint"]
     message = f"The endpoint {endpoint} is not recorded at {count} of the {site_count} sites, so another endpoint may find more patients."
     if 2 * count > site_count:
@@ -54,7 +58,7 @@ def generate_warnings(result: Result) -> Iterator[JsonObject]:
     elif count > 0 and result.decision is None:
         yield {"code": "endpoint_partly_recorded", "message": message}
     prefix = LOWER_BOUND_PREFIXES[document["method_version"]] if count > 0 else ""
-    count = sum(site.get("reason") == "dimension_not_recorded" for site in document["sites"])
+    count = count_abstentions(document, "dimension_not_recorded")
     if 2 * count > site_count:
         names = " or ".join(name for member, name in DIMENSION_NAMES.items() if member in document["profile"])
         yield {"code": "dimension_not_recorded", "message": f"{prefix}{count} of the {site_count} sites do not record {names}."}
