@@ -164,6 +164,9 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 		}
 		return a.newForeignReply()
 	}
+	if a.isFromAbandonedHistory(request.SenderIndex, request.History.HighWaterMarks) {
+		return a.newForeignReply()
+	}
 	if a.hasHistory() && len(request.History.Generations) > 0 {
 		a.mergeMembership(request.Membership)
 	}

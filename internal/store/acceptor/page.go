@@ -58,7 +58,7 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// The node may have adopted another peer's history since it sent request.
-	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History)
+	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History) || a.isFromAbandonedHistory(request.peerIndex, reply.History.HighWaterMarks)
 	if !isForeign && a.hasMembership(request.Membership) {
 		a.mergeRepliedMembership(reply)
 	}

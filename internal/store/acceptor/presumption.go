@@ -177,14 +177,14 @@ func (p Presumption) isRefutedBy(listed HighWaterMark) bool {
 	return listed.Incarnation <= p.Incarnation && listed.SessionID != p.SessionID && p.HighWaterMark.isBelow(listed)
 }
 
-// checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex show that too many of the
-// presumed disks were rolled back. The store may then have served without a confirmed write. The caller holds the mutex.
-func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMark) {
+// refutesPresumptions reports whether the highWaterMarks of the peer at peerIndex show that too many of the presumed disks were rolled back.
+// isReported selects the presumptions from before the latest version of kv.RestoreKey, and otherwise the later ones. The caller holds the mutex.
+func (a *Acceptor) refutesPresumptions(peerIndex int, highWaterMarks []HighWaterMark, isReported bool) bool {
 	a.extendPresumptions()
 	presumptions, rolledBackCount, spareCount := a.metadata.Presumptions, 0, 1
 	for index, latest := range presumptions[:min(len(presumptions), len(highWaterMarks))] {
 		// A peer's own high-water mark in a request can include writes that were never durable.
-		if index == peerIndex || latest.RestoreVersion != a.directory.restoreVersion {
+		if index == peerIndex || (latest.RestoreVersion != a.directory.restoreVersion) != isReported {
 			continue
 		}
 		for _, presumed := range latest.listPresumed() {
@@ -197,7 +197,21 @@ func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMa
 			}
 		}
 	}
-	if rolledBackCount > spareCount && !a.isLossReported() {
+	return rolledBackCount > spareCount
+}
+
+// isFromAbandonedHistory reports whether the peer at peerIndex returns with the writes whose loss a client has reported since the presumption.
+// Its registers could replace those of `token resume` and later commands, so its disk counts as foreign, and is salvaged.
+// A recovering node merges it instead, because its cold start may need that disk. The caller holds the mutex.
+func (a *Acceptor) isFromAbandonedHistory(peerIndex int, highWaterMarks []HighWaterMark) bool {
+	return a.recovery.isComplete && peerIndex >= 0 && a.isSilentSincePresumption(peerIndex, highWaterMarks) &&
+		a.refutesPresumptions(peerIndex, highWaterMarks, true) && len(a.loadReportedHighWaterMarks()) == 0
+}
+
+// checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex refute the presumptions.
+// The store may then have served without a confirmed write. The caller holds the mutex.
+func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMark) {
+	if a.refutesPresumptions(peerIndex, highWaterMarks, false) && !a.isLossReported() {
 		// Either node can be the one with the lost marks.
 		highest := resize(a.listHighWaterMarks(), len(highWaterMarks), HighWaterMark{})
 		for index, listed := range highWaterMarks {

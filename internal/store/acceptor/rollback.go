@@ -101,13 +101,17 @@ func (a *Acceptor) publishLoss(version uint64, highWaterMarks []HighWaterMark) {
 // so that version covers each sign of another history that the run finds. The caller holds the mutex.
 func (a *Acceptor) isLossReported() bool { return a.directory.restoreVersion > a.openedRestoreVersion }
 
+// loadReportedHighWaterMarks returns the argument of the latest publishLoss, or nil. The entry that a client raises has no high-water marks.
+func (a *Acceptor) loadReportedHighWaterMarks() (reported []HighWaterMark) {
+	_, content := a.loadRecord(restoreKey)
+	if content == nil || wire.Unmarshal(a.decodeContent(restoreKey, content).Body, &reported) != nil {
+		return nil
+	}
+	return reported
+}
+
 // isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.
 func (a *Acceptor) isRollbackUnreported(nodeIndex int) bool {
-	_, content := a.loadRecord(restoreKey)
-	var reported []HighWaterMark
-	// The entry that a client raises has no high-water marks.
-	if content == nil || wire.Unmarshal(a.decodeContent(restoreKey, content).Body, &reported) != nil || len(reported) <= nodeIndex {
-		return true
-	}
-	return reported[nodeIndex].isBelow(a.recovery.seenHighWaterMarks[nodeIndex])
+	reported := a.loadReportedHighWaterMarks()
+	return len(reported) <= nodeIndex || reported[nodeIndex].isBelow(a.recovery.seenHighWaterMarks[nodeIndex])
 }
