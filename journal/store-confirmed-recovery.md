@@ -64,6 +64,8 @@ With all fixes, seeds 100,001 to 200,000 had no safety violation, and one more s
 
 My first check allowed one raise of the suspension for each rollback. About one schedule in 10,000 still raised it twice, when a node restarted during the merge. Suppressing that
 would also suppress a second rollback, so the check now allows it only then, and requires that restarts after the merge raise nothing.
+That exception first also covered a store that was still waiting when the late nodes returned, and had no upper bound. It applied to 75 of 96 schedules with a suspension (seeds to 2,000).
+It now needs a restart, and allows one further raise. It applies to 204 of 572 (seeds to 10,000), none of which raises twice.
 
 ## Sites as witnesses
 

@@ -46,7 +46,7 @@ type fork struct {
 	survivingValues map[string]bool
 	// hasOperatorActed is set once the operator has abandoned disks.
 	hasOperatorActed bool
-	// steadyCrashCount is the simulation's crashCount when the late nodes return, or -1 if another node is recovering then.
+	// steadyCrashCount is the simulation's crashCount when the late nodes return, or -1 if another node is down then.
 	steadyCrashCount int
 	// mergedRestoreVersion is that of kv.RestoreKey when the nodes have first converged. All of them then restart.
 	mergedRestoreVersion  uint64
@@ -106,7 +106,7 @@ func (s *simulation) addFork() {
 	})
 	s.schedule(returnTime, func() {
 		f.steadyCrashCount = s.crashCount
-		if slices.ContainsFunc(s.nodes, func(n *node) bool { return !s.isAbsent(n.index) && (n.acceptor == nil || !n.acceptor.IsRecovered()) }) {
+		if slices.ContainsFunc(s.nodes, func(n *node) bool { return !s.isAbsent(n.index) && n.acceptor == nil }) {
 			f.steadyCrashCount = -1
 		}
 		s.absentNodes = nil
@@ -196,11 +196,11 @@ func (s *simulation) awaitConvergence() {
 }
 
 // restartAfterMerge stands for the restarts after `token resume`, which must not report the loss again.
-// A restart during the merge may do so, while the API is still suspended.
+// A restart during the merge may do so once, while the API is still suspended.
 func (s *simulation) restartAfterMerge() {
 	f := s.fork
 	f.hasMerged, f.mergedRestoreVersion = true, s.nodes[0].acceptor.GetRestoreVersion()
-	if f.mergedRestoreVersion > 1 && f.steadyCrashCount == s.crashCount {
+	if f.mergedRestoreVersion > 2 || f.mergedRestoreVersion == 2 && f.steadyCrashCount == s.crashCount {
 		s.failure = fmt.Errorf("one rollback raised %s to version %d", kv.RestoreKey, f.mergedRestoreVersion)
 	}
 	if f.isFinished = f.mergedRestoreVersion == 0; !f.isFinished {
