@@ -61,6 +61,8 @@ type BuildInput struct {
 	IsFormat3 bool
 	// HasRetirements selects cohort.BuildWithRetirements. The preceding release could not repeat such a rebuild.
 	HasRetirements bool
+	// WalksLinks selects linkGuard in place of the comparison by person, for the repeat of an earlier release's rebuild. The next build applies the links.
+	WalksLinks bool
 	// OmitsSections selects evidence format 4, for the repeat of a rebuild from before network version 4.
 	OmitsSections bool
 	// Key is the site's secret. It must be the same for every version.
@@ -286,7 +288,11 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if err := stored.resolveTable(input, previousTable, state); err != nil {
 		return nil, err
 	}
-	earlier := newHistory(len(state.source.Pseudonyms), stored.Links)
+	personLinks := stored.Links
+	if input.WalksLinks {
+		personLinks, stored.AppliedLinkCount = nil, 0
+	}
+	earlier := newHistory(len(state.source.Pseudonyms), personLinks)
 	var isRenumbered bool
 	var historyErr error
 	var historyLoad sync.WaitGroup
@@ -311,6 +317,9 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 		stored.AppliedLinkCount = len(stored.Links)
 	}
 	g := newGuard(version, input, earlier)
+	if input.WalksLinks && len(stored.Links) > 0 {
+		g.linkGuard = newLinkGuard(g, state.retired)
+	}
 	// The class level is complete before any named dimension, so that a first version's packets at that level do not depend on them.
 	for _, scope := range [...]cohort.Scope{cohort.ScopeClasses, cohort.ScopeNamed} {
 		if err := version.decideReleases(ctx, g, scope); err != nil {

@@ -32,6 +32,8 @@ type guard struct {
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
 	isPruned                      bool
 	exceptions, tallies, sections recordBuilder
+	// linkGuard is nil unless BuildInput.WalksLinks applies.
+	linkGuard *linkGuard
 
 	record                          []byte
 	matched, rows, subset, released []cohort.Row
@@ -220,6 +222,9 @@ func (g *guard) searchRelease(m *match) (*release, []uint32) {
 func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) *renumberedRelease {
 	areCoursesNear := func(other *release) bool { return g.areCoursesNear(getRows(), other) }
 	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other *release) bool { return s.hasNearCourses(other, areCoursesNear) })
+	if len(g.conflicts) == 0 && g.linkGuard != nil {
+		g.conflicts = g.linkGuard.appendLinkedConflicts(g.conflicts, s, getRows)
+	}
 	if len(g.conflicts) > 0 || g.history.persons == nil {
 		return nil
 	}

@@ -152,7 +152,7 @@ func (h *history) addVersion(ctx context.Context, input *BuildInput, retired []r
 	for index := range retired {
 		if r := &retired[index]; !canDrop(r.CourseHash, r.Generation, &scratch) {
 			target := h
-			if r.IsRenumbered {
+			if r.IsRenumbered && h.renumbered != nil {
 				target = h.renumbered
 			}
 			target.addRetired(&sketch{
@@ -174,7 +174,7 @@ func (h *history) addVersion(ctx context.Context, input *BuildInput, retired []r
 		for index := range releases {
 			// An earlier release has retired a renumbered sketch without a mark, also beside a current original.
 			r := &releases[index]
-			if existing := h.findRelease(r.CourseHash); existing == nil || existing.getMomentsKey() != r.getMomentsKey() {
+			if existing := h.findRelease(r.CourseHash); existing == nil || !input.WalksLinks && existing.getMomentsKey() != r.getMomentsKey() {
 				h.addRelease(&r.sketch, r.query).splitTypeEnd = r.splitTypeEnd
 				if r.moments != nil {
 					h.momentsOf[r.getMomentsKey()] = *r.moments

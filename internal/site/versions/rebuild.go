@@ -46,7 +46,7 @@ func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *con
 			return isExcluded
 		})
 		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}
-		rebuild.HasRetirements = config.GetNetworkVersion() >= retirementsNetworkVersion
+		rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
 		reverted, err := v.findRevertedVersion(&previous.Head, rebuild.Rules)
 		if err != nil {
 			return nil, err
@@ -109,7 +109,7 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 	head := previous.Head
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)
 	input.Reverted, input.IsFormat3, input.HasRetirements = reverted, rebuild.FileFormat == 0, rebuild.HasRetirements
-	input.OmitsSections = rebuild.FileFormat <= disclosure.FileFormatWithoutSections
+	input.OmitsSections, input.WalksLinks = rebuild.FileFormat <= disclosure.FileFormatWithoutSections, !rebuild.ComparesPersons
 	version, err := disclosure.Rebuild(input)
 	if err != nil {
 		return nil, err
@@ -117,11 +117,15 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 	name := control.VersionName{Number: version.Number(), ID: [16]byte(version.ComputeReleasesDigest(head.GetName().ID))}
 	rebuild.Name = cmp.Or(rebuild.Name, name)
 	if rebuild.Name != name {
-		if input.IsFormat3 {
+		switch { // A downgrade may have dropped a field of the entry.
+		case input.IsFormat3:
 			rebuild.FileFormat = disclosure.FileFormatWithoutSections
-			return v.applyRebuild(previous, reverted, rebuild, encodedFiles)
+		case input.WalksLinks:
+			rebuild.ComparesPersons = true
+		default:
+			return nil, ErrNotReproducible
 		}
-		return nil, ErrNotReproducible
+		return v.applyRebuild(previous, reverted, rebuild, encodedFiles)
 	}
 	head.PairedNumber = 0
 	if head.Rules == rebuild.Rules {

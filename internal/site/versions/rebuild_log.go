@@ -40,6 +40,9 @@ type Rebuild struct {
 	FileFormat int `cbor:",omitempty"`
 	// HasRetirements is that of disclosure.BuildInput.
 	HasRetirements bool `cbor:",omitempty"`
+	// ComparesPersons is the opposite of disclosure.BuildInput.WalksLinks. The preceding release left it false,
+	// and after a downgrade also drops it from the earlier entries.
+	ComparesPersons bool `cbor:",omitempty"`
 }
 
 // formatChunkKey names chunk index of a definition's files.
