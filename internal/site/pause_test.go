@@ -95,6 +95,28 @@ func TestPauseWithoutTheStoreSurvivesTheLossOfTheDataDirectory(t *testing.T) {
 	}
 }
 
+func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.cfg.CredentialsDir = t.TempDir()
+	n.importCases(formatCases(40))
+	n.startSite().stop()
+	snapshot, credentialsCopy := n.takeSnapshot(), t.TempDir()
+	require.NoError(t, os.CopyFS(credentialsCopy, os.DirFS(n.cfg.CredentialsDir)))
+	s := n.startSite()
+	n.sendCommand(control.Command{})
+	s.stop()
+	n.store.SetFailure(errors.New("no quorum"))
+	s = n.launchSite(n.cfg, nil)
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	s.crash()
+	n.store.SetFailure(nil)
+	n.restoreSnapshot(snapshot)
+	n.cfg.CredentialsDir = credentialsCopy
+	n.launchSite(n.cfg, nil).waitUntilAttached()
+	require.KnownIssue(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, true, false)
+}
+
 func TestPauseWithoutTheStoreSurvivesOldCopiesOfBothDirectories(t *testing.T) {
 	t.Parallel()
 	for _, isPaused := range []bool{false, true} {

@@ -24,11 +24,13 @@ func (s *site) checkDiskHistory(ctx context.Context, stored, merged *control.Set
 		return nil
 	}
 	isRestored, err := durable.FileExists(s.getRestoreMarkerPath())
-	if err != nil || !isRestored && s.settings.Revision >= stored.Revision {
+	// An old disk can have the higher revision although another disk has written to the restored store.
+	restoreID := min(stored.StoreRestoreID, merged.StoreRestoreID)
+	if err != nil || !isRestored && s.settings.Revision >= stored.Revision && restoreID == stored.StoreRestoreID {
 		return err
 	}
 	record, err := callStore[wire.SiteRecord](ctx, s.streams, storeCallTimeout, wire.KindReadRegistration, nil)
-	if err != nil || record.StoreRestoreID <= stored.StoreRestoreID || merged.Published.Number == 0 && !isRestored {
+	if err != nil || record.StoreRestoreID <= restoreID || merged.Published.Number == 0 && !isRestored {
 		return err
 	}
 	s.logger.Error(control.ErrHistoryInDoubt.Error())

@@ -74,6 +74,35 @@ func TestSiteStartsPausedOnlyIfItsDiskAndTheStoreWentBack(t *testing.T) {
 	}
 }
 
+func TestLaterDiskDoesNotEndTheDoubtOfAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	for _, isImage := range []bool{false, true} {
+		n := newTestNetwork(t)
+		n.importCases(formatCases(20))
+		s := n.startSite()
+		restoreStore := n.copyStore()
+		for limit := range uint64(5) { // The copies of the disk get a higher revision than the store's.
+			n.sendCommand(control.Command{BudgetLimit: new(100 + limit)})
+		}
+		backupPath := n.writeBackup()
+		s.stop()
+		image := n.takeSnapshot()
+		restoreStore()
+		n.restoreSnapshot("")
+		s = n.launchSite(n.cfg, nil)
+		s.waitForProblem("Repeat the imports, withdrawals")
+		if s.stop(); isImage {
+			n.restoreSnapshot(image)
+		} else {
+			require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+		}
+		n.launchSite(n.cfg, nil).waitUntilAttached()
+		n.expectPausedReply()
+		_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+		require.ErrorContains(t, err, "budget --limit")
+	}
+}
+
 func TestOldDiskDoesNotUndoAnUnpublishedImport(t *testing.T) {
 	t.Parallel()
 	for name, isStopped := range map[string]bool{"paused": false, "stopped": true} {
