@@ -95,14 +95,25 @@ func TestPauseWithoutTheStoreSurvivesTheLossOfTheDataDirectory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.T) {
-	t.Parallel()
+// copyBothDirectories returns a network with a stopped site, and a function that starts it on copies of its present directories.
+func copyBothDirectories(t *testing.T) (_ *testNetwork, startOnCopies func()) {
 	n := newTestNetwork(t)
 	n.cfg.CredentialsDir = t.TempDir()
 	n.importCases(formatCases(40))
 	n.startSite().stop()
 	snapshot, credentialsCopy := n.takeSnapshot(), t.TempDir()
 	require.NoError(t, os.CopyFS(credentialsCopy, os.DirFS(n.cfg.CredentialsDir)))
+	return n, func() {
+		n.store.SetFailure(nil)
+		n.restoreSnapshot(snapshot)
+		n.cfg.CredentialsDir = credentialsCopy
+		n.launchSite(n.cfg, nil).waitUntilAttached()
+	}
+}
+
+func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.T) {
+	t.Parallel()
+	n, startOnCopies := copyBothDirectories(t)
 	s := n.startSite()
 	n.sendCommand(control.Command{})
 	s.stop()
@@ -110,32 +121,21 @@ func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.
 	s = n.launchSite(n.cfg, nil)
 	n.sendCommand(control.Command{Mode: control.ModePaused})
 	s.crash()
-	n.store.SetFailure(nil)
-	n.restoreSnapshot(snapshot)
-	n.cfg.CredentialsDir = credentialsCopy
-	n.launchSite(n.cfg, nil).waitUntilAttached()
+	startOnCopies()
 	require.KnownIssue(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, true, false)
 }
 
 func TestPauseWithoutTheStoreSurvivesOldCopiesOfBothDirectories(t *testing.T) {
 	t.Parallel()
 	for _, isPaused := range []bool{false, true} {
-		n := newTestNetwork(t)
-		n.cfg.CredentialsDir = t.TempDir()
-		n.importCases(formatCases(40))
-		n.startSite().stop()
-		snapshot, credentialsCopy := n.takeSnapshot(), t.TempDir()
-		require.NoError(t, os.CopyFS(credentialsCopy, os.DirFS(n.cfg.CredentialsDir)))
+		n, startOnCopies := copyBothDirectories(t)
 		s := n.startSite()
 		if n.sendCommand(control.Command{}); isPaused {
 			n.store.SetFailure(errors.New("no quorum"))
 			n.sendCommand(control.Command{Mode: control.ModePaused})
 		}
 		s.stop()
-		n.store.SetFailure(nil)
-		n.restoreSnapshot(snapshot)
-		n.cfg.CredentialsDir = credentialsCopy
-		n.launchSite(n.cfg, nil).waitUntilAttached()
+		startOnCopies()
 		require.Equal(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, isPaused)
 	}
 }
