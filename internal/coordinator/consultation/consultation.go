@@ -252,8 +252,10 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		if lacksDimension(answer, step.Profile) {
 			continue
 		}
-		result := b.takeStep(ctx, step)
-		if result == nil {
+		result, isSkipped := b.takeStep(ctx, step)
+		if isSkipped {
+			continue
+		} else if result == nil {
 			return
 		}
 		answer, b.laterSteps = result.Answer, b.Interpretation.Relaxations[index+1:]
@@ -285,19 +287,22 @@ func (b *builder) broadenProfile(ctx context.Context) {
 }
 
 // takeStep adds the result of step to stepResults. After a failure, it records that and returns nil.
-func (b *builder) takeStep(ctx context.Context, step definition.Relaxation) *Result {
+// isSkipped is set if step has no saved answer because the release that asked had other steps, so that a later one can have an answer.
+func (b *builder) takeStep(ctx context.Context, step definition.Relaxation) (result *Result, isSkipped bool) {
 	result, err := b.fetchStep(ctx, step)
-	if err != nil {
+	if errors.Is(err, ErrNotAsked) && precedesMethod5(b.Exact.Answer) && step.IsRescheduled() {
+		return nil, true
+	} else if err != nil {
 		subject := "The query with " + strings.Join(step.Changes, ", ")
 		if errors.Is(err, ErrNotAsked) { // as after a refusal at the daily limit, of which the store has no record
 			b.Notes = append(b.Notes, subject+" was not asked, so broader evidence may exist.")
 		}
 		b.recordFailure(subject, err)
 		b.laterSteps = nil
-		return nil
+		return nil, false
 	}
 	b.stepResults = append(b.stepResults, result)
-	return result
+	return result, false
 }
 
 func (b *builder) fetchStep(ctx context.Context, step definition.Relaxation) (*Result, error) {

@@ -169,8 +169,13 @@ func awaitsImports(answer *client.Answer) bool {
 
 // isAwaitingImport reports whether site cannot match a criterion of the answer lacking. Method 4 has one reason for that and for a failing disk.
 func isAwaitingImport(site client.UnheardSite, lacking *client.Answer) bool {
-	if version, _ := lacking.Method["version"].(float64); version <= suggestion.MethodVersion4 {
+	if precedesMethod5(lacking) {
 		return site.Reason == evidence.ReasonUnavailable.String()
 	}
 	return site.Reason == evidence.ReasonDimensionNeedsImport.String()
+}
+
+func precedesMethod5(answer *client.Answer) bool {
+	version, _ := answer.Method["version"].(float64)
+	return version <= suggestion.MethodVersion4
 }

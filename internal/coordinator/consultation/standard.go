@@ -22,8 +22,10 @@ func (b *builder) searchStandard(ctx context.Context) {
 		if leavesSetting || !matchesGene(step.Profile, gene) {
 			continue
 		}
-		result := b.takeStep(ctx, step)
-		if result == nil || hasUnheardEvidence(result.Answer) {
+		result, isSkipped := b.takeStep(ctx, step)
+		if isSkipped {
+			continue
+		} else if result == nil || hasUnheardEvidence(result.Answer) {
 			return
 		}
 		if hasEnoughPatients(result.Answer) && !slices.ContainsFunc(result.Answer.Warnings, newStandardFilter(result.Answer, gene)) {

@@ -37,6 +37,11 @@ type Relaxation struct {
 	CancerTypeName string          `json:"cancer_type_name,omitempty"`
 }
 
+// IsRescheduled reports whether the releases before method 5 took r later, or not at all. Their saved consultations can lack it.
+func (r Relaxation) IsRescheduled() bool {
+	return r.Name == relaxationOneFinding || r.Name == relaxationOtherFinding
+}
+
 // ListRelaxations returns the mostly cumulative steps that may be taken from the canonical profile p without the
 // clinician's choice. Unlike ListBroaderProfiles, they never reach a whole organ or gene, and keep matching a finding that selects a standard of care.
 func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
