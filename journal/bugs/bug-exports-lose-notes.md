@@ -7,4 +7,4 @@ The page's CSV lacked the exact answer's warnings and a follow-up's headline, an
 
 **Fix.** `Consultation.ListCautions` serves every table, and `Summary.Incomplete` reaches the row, the pack, the answer and the column `error`. The store keeps no refusal, so a later read says which broader query was not asked.
 
-**Test.** `TestTherapyCSVHasTheNotesAndTheIncompletenessOfAConsultation`, `TestRowThatTheLimitCutsOffIsNoEscalation` and `TestNotesOfUnprintedRowsArePrintedAndAxisLabelsDoNotOverlap`.
+**Test.** `TestTherapyCSVHasTheNotesAndTheIncompletenessOfAConsultation`, `TestRowThatTheLimitCutsOffIsNoEscalation`, `TestExportOfABroadenedRowHasTheExactAnswersWarnings` and `TestNotesOfUnprintedRowsArePrintedAndAxisLabelsDoNotOverlap`.

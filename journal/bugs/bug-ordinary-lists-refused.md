@@ -16,3 +16,4 @@ Model testers found these in the page:
 | the labels `(123)`, `$5` and `.5` | numbers in a spreadsheet | They get the apostrophe too |
 
 **Test.** `TestOrdinaryListIsReadOrItsDoubtIsNamed`, `TestRecurrenceAndRiskGroupAreQualifiers`, `TestCommaInADoseSeparatesNoTherapies`, `TestCorrectedRoleOutlastsANewTitle` and `TestExportedCellsStayText`.
+In a browser: `TestListWithAwaitedResultsAndADoseIsRead`, `TestCommaInADoseSeparatesNoPriorTherapies`, `TestExcel97WorkbookGetsItsOwnError` and `TestExportedLabelsStayText`.

@@ -461,3 +461,32 @@ func TestTwoStageColumnsGetNoGuessAndAMisspelledDrugItsName(t *testing.T) {
 	b.click("#board-confirm")
 	b.waitForText(".suggestions", "Did you mean pembrolizumab")
 }
+
+func TestListWithAwaitedResultsAndADoseIsRead(t *testing.T) {
+	c, b := openForm(t, "board")
+	b.readListText("Label,Dx,Mutations,Biomarkers,Stage,Prior therapies\nA,TBD,pending,pending,TBD,\nB,COAD,none detected,MSI-H,IV,\"capecitabine 1,000 mg\"\n")
+	b.waitForValue("#column-role-3", "findings")
+	b.click("#board-confirm")
+	b.waitForText("#board-status", "Not understood: 1 of 2")
+	b.click("#board-ask")
+	b.waitForText("#board-status", "1 of 2 patients answered")
+	b.waitForText(".board-results tbody tr:nth-child(2)", "MSI high", `No finding: "Mutations" (none detected)`)
+	require.Equal(t, strings.Join(c.listQueries()[0].Profile.PriorTherapies, ", "), "fluoropyrimidine")
+}
+
+func TestExcel97WorkbookGetsItsOwnError(t *testing.T) {
+	_, b := openForm(t, "board")
+	b.openListFile("\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1" + strings.Repeat("\x00", 504))
+	b.waitForText(".board [role=alert]", "save it as .xlsx")
+}
+
+func TestExportedLabelsStayText(t *testing.T) {
+	labels := []string{"(123)", "$5", ".5"}
+	_, b := openForm(t, "board")
+	b.askList("Label,Dx\n" + strings.Join(labels, ",LUAD\n") + ",LUAD\n")
+	b.waitForText("#board-status", "3 of 3 patients answered")
+	records := b.exportList()
+	for index, label := range labels {
+		require.Equal(t, records[index+1][0], "'"+label)
+	}
+}

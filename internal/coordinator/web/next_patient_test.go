@@ -160,3 +160,11 @@ func TestRequestEqualsTheVisibleFormAfterRandomActions(t *testing.T) {
 		}
 	}
 }
+
+func TestCommaInADoseSeparatesNoPriorTherapies(t *testing.T) {
+	_, b := openForm(t, "cancer_type=COAD&prior_therapy=capecitabine+1,000+mg")
+	b.waitForText(".criteria", "COAD")
+	b.fillInput("#prior-therapy", "gemcitabine 1,250 mg, irinotecan")
+	b.waitForText("#prior-therapy-items", "Capecitabine 1,000 mg", "Gemcitabine 1,250 mg", "Irinotecan")
+	b.waitUntil(`document.querySelectorAll("#prior-therapy-items li").length === 3`)
+}

@@ -149,3 +149,26 @@ func TestListKeepsItsRowsWhenTheSignInExpires(t *testing.T) {
 		t.Errorf("the list has %d query ids, expected 21", len(queryIDs))
 	}
 }
+
+func TestExportOfABroadenedRowHasTheExactAnswersWarnings(t *testing.T) {
+	c, b := openForm(t, "board")
+	c.update(func() {
+		c.beforeSubmit = func(query backend.Query) error {
+			c.scenario = newScenario()
+			c.scenario.offlineCount = 0
+			if query.Profile.Line != 0 {
+				c.scenario.responders = c.scenario.responders[:1] // only the therapy that has failed
+			}
+			return nil
+		}
+	})
+	b.askList("Label,Dx,Findings,Line,Prior therapies\nA,LUAD,EGFR L858R,2,carboplatin\n")
+	b.waitForText("#board-status", "1 of 1 patient answered")
+	const caution = "EGFR:L858R has a standard therapy, such as EGFR inhibitor, and this answer has no figures for one."
+	b.waitForText(".pack .answer:not(.broader)", caution)
+	records := b.exportList()
+	cautions := records[1][slices.Index(records[0], "cautions")]
+	if _, exactCautions, _ := strings.Cut(cautions, "For the exact profile: "); !strings.Contains(exactCautions, caution) {
+		t.Errorf("the column cautions has %q, expected the exact answer's %q", cautions, caution)
+	}
+}
