@@ -119,6 +119,10 @@ func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.
 	s.stop()
 	n.store.SetFailure(errors.New("no quorum"))
 	s = n.launchSite(n.cfg, nil)
+	require.WaitUntil(t, testTimeout, "the site accepts commands", func() bool {
+		_, err := control.SendCommand(t.Context(), n.cfg, control.Command{IsReadOnly: true})
+		return err == nil
+	})
 	n.sendCommand(control.Command{Mode: control.ModePaused})
 	s.crash()
 	startOnCopies()
