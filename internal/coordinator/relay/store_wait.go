@@ -46,7 +46,10 @@ func (m *Machine) countSiteCalls(siteName string, change int, now time.Duration)
 	caller.callCount += change
 }
 
-// RecordLoading takes a wire.KindLoading of the named site.
+// RecordLoading takes a wire.KindLoading of the named site. It counts only in a restart, which follows the site's last stream within attachDelay.
+// After a longer outage the site is offline, and its load would make the queries fail that were answered without it.
 func (m *Machine) RecordLoading(siteName string, now time.Duration) {
-	m.getSite(siteName).delayEndsAt = now + attachDelay
+	if loading := m.getSite(siteName); now < loading.restartEndsAt {
+		loading.restartEndsAt, loading.delayEndsAt = now+attachDelay, now+attachDelay
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -39,9 +40,20 @@ func TestOnlyASlowStoreDelaysASite(t *testing.T) {
 
 func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
 	f := newFixture(t)
-	f.RecordLoading("a", f.now)
+	f.Detach(require.Value(f.Attach("a", 1, &fakeSender{onSend: func(transport.Kind, []byte) {}}, f.now)), f.now)
+	for range 4 {
+		f.now += attachDelay / 2
+		f.RecordLoading("a", f.now)
+	}
 	f.Poll(f.now + attachDelay/2)
 	require.Equal(t, len(f.lastPresence.DelayedSites), 1)
+	f.Poll(f.now + attachDelay)
+	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
+
+	// A site that returns from an outage stays offline until it attaches.
+	for _, name := range []string{"a", "never attached"} {
+		f.RecordLoading(name, f.now+attachDelay)
+	}
 	f.Poll(f.now + attachDelay)
 	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
 }

@@ -22,6 +22,8 @@ type site struct {
 	name string
 	// stream is nil while the site has none.
 	stream *Stream
+	// restartEndsAt is attachDelay after the loss of the last stream, or after the last report of a load that began before then.
+	restartEndsAt time.Duration
 	storeWait
 }
 
@@ -76,7 +78,7 @@ func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender
 func (m *Machine) Detach(closed *Stream, now time.Duration) {
 	if closed.site.stream == closed {
 		closed.site.updateStoreWait(now)
-		closed.site.stream = nil
+		closed.site.stream, closed.site.restartEndsAt = nil, now+attachDelay
 		m.handleStreamChange(now)
 	}
 }
