@@ -36,6 +36,7 @@ import (
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/browser"
@@ -94,6 +95,7 @@ type testNetwork struct {
 	mutex                       sync.Mutex
 	conns                       map[string]*transport.Conn
 	replyByRequestID            map[uint64]chan []byte
+	sendByRequestID             sync.Map
 	lastRequestID               atomic.Uint64
 	deferralCount, loadingCount atomic.Int64
 	// interceptCall, if set, decides whether and when the relay executes a call.
@@ -154,6 +156,12 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 func (n *testNetwork) receiveReply(kind transport.Kind, payload []byte) error {
 	if kind == wire.KindDeferral {
 		n.deferralCount.Add(1)
+		var requestID uint64
+		if err := wire.Unmarshal(payload, &requestID); err != nil {
+			return err
+		}
+		// A sync of over ledger.DeferralInterval ends a request without a reply. Its query is then retried.
+		time.AfterFunc(ledger.CommitTimeout+time.Second, func() { n.repeatRequest(requestID) })
 	}
 	if kind == wire.KindLoading {
 		n.loadingCount.Add(1)
@@ -167,6 +175,7 @@ func (n *testNetwork) receiveReply(kind transport.Kind, payload []byte) error {
 	if channel := n.replyByRequestID[requestID]; channel != nil {
 		_, _ = n.output.Write(payload)
 		delete(n.replyByRequestID, requestID)
+		n.sendByRequestID.Delete(requestID)
 		channel <- bytes.Clone(reply)
 	}
 	return err
@@ -203,9 +212,18 @@ func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	n.replyByRequestID[message.ID] = channel
 	n.mutex.Unlock()
 	if conn := n.getConn(cmp.Or(request.coordinator, "c0")); conn != nil {
-		_ = conn.Send(wire.KindRequest, wire.AppendRequest(nil, &message))
+		send := func() { _ = conn.Send(wire.KindRequest, wire.AppendRequest(nil, &message)) }
+		n.sendByRequestID.Store(message.ID, send)
+		send()
 	}
 	return channel
+}
+
+// repeatRequest sends a request again, unless it has a reply.
+func (n *testNetwork) repeatRequest(requestID uint64) {
+	if send, isPending := n.sendByRequestID.Load(requestID); isPending {
+		send.(func())()
+	}
 }
 
 func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
