@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -97,4 +98,20 @@ func TestSiteReportsALongLoad(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the site reports its load", func() bool { return n.loadingCount.Load() > 0 })
 	writer := require.Value(os.OpenFile(path, os.O_RDWR, 0))
 	require.NoError(t, errors.Join(os.Remove(path), writer.Close()))
+}
+
+func TestSiteAnnouncesItsStop(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(3))
+	s := n.startSite()
+	var isAnnounced atomic.Bool
+	n.interceptCall.Store(new(func(_ string, call transport.Call, _ []byte, execute func()) {
+		if call.Kind == wire.KindStopping {
+			isAnnounced.Store(true)
+		}
+		execute()
+	}))
+	s.stop()
+	require.WaitUntil(t, testTimeout, "a relay has the announcement", isAnnounced.Load)
 }

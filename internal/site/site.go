@@ -237,6 +237,7 @@ func (s *site) serve(ctx context.Context, runtime node.Runtime) error {
 	s.servingMutex.Unlock()
 	s.recordSwitch() // The next process can serve something else.
 	s.returnBlock(streamContext)
+	s.streams.announceStop(streamContext)
 	closeStreams()
 	s.tasks.Wait()
 	return s.ledger.Commit()

@@ -217,6 +217,18 @@ func (s *streams) reportLoading(ctx context.Context) {
 	}
 }
 
+// announceStop sends wire.KindStopping on every open stream, and waits for up to loadReportInterval.
+func (s *streams) announceStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, loadReportInterval)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, opened := range s.listOpen() {
+		// A relay that misses the call treats the stop as a crash.
+		calls.Go(func() { _, _ = opened.conn.Call(ctx, wire.KindStopping, nil) })
+	}
+	calls.Wait()
+}
+
 // waitForAttachment returns when every open stream is attached, or after storeCallTimeout.
 func (s *streams) waitForAttachment(ctx context.Context) {
 	s.waitWithTimeout(ctx, storeCallTimeout, func() bool {

@@ -57,6 +57,12 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				call.Respond(nil)
 				return
 			}
+			if call.Kind == wire.KindStopping {
+				r.machine.RecordStopping(conn.Peer().Name, r.lock())
+				r.unlock()
+				call.Respond(nil)
+				return
+			}
 			select {
 			case callSlots <- struct{}{}:
 			default:

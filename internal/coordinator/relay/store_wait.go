@@ -46,8 +46,13 @@ func (m *Machine) countSiteCalls(siteName string, change int, now time.Duration)
 	caller.callCount += change
 }
 
-// RecordLoading takes a wire.KindLoading of the named site. It counts only in a restart, which follows the site's last stream within attachDelay.
-// After a longer outage the site is offline, and its load would make the queries fail that were answered without it.
+// RecordStopping takes a wire.KindStopping of the named site.
+func (m *Machine) RecordStopping(siteName string, now time.Duration) {
+	m.getSite(siteName).restartEndsAt = now + attachDelay
+}
+
+// RecordLoading takes a wire.KindLoading of the named site. It counts only in a planned restart. After a crash
+// or a longer outage the site has failed by itself, and its load must not fail the queries that can be answered without it.
 func (m *Machine) RecordLoading(siteName string, now time.Duration) {
 	if loading := m.getSite(siteName); now < loading.restartEndsAt {
 		loading.restartEndsAt, loading.delayEndsAt = now+attachDelay, now+attachDelay

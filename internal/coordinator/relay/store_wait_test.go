@@ -40,7 +40,7 @@ func TestOnlyASlowStoreDelaysASite(t *testing.T) {
 
 func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
 	f := newFixture(t)
-	f.Detach(require.Value(f.Attach("a", 1, &fakeSender{onSend: func(transport.Kind, []byte) {}}, f.now)), f.now)
+	f.RecordStopping("a", f.now)
 	for range 4 {
 		f.now += attachDelay / 2
 		f.RecordLoading("a", f.now)
@@ -50,8 +50,9 @@ func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
 	f.Poll(f.now + attachDelay)
 	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
 
-	// A site that returns from an outage stays offline until it attaches.
-	for _, name := range []string{"a", "never attached"} {
+	// A site that returns from an outage or a crash counts as failed until it attaches.
+	f.Detach(require.Value(f.Attach("crashed", 1, &fakeSender{onSend: func(transport.Kind, []byte) {}}, f.now+attachDelay)), f.now+attachDelay)
+	for _, name := range []string{"a", "crashed"} {
 		f.RecordLoading(name, f.now+attachDelay)
 	}
 	f.Poll(f.now + attachDelay)

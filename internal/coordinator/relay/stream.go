@@ -22,7 +22,7 @@ type site struct {
 	name string
 	// stream is nil while the site has none.
 	stream *Stream
-	// restartEndsAt is attachDelay after the loss of the last stream, or after the last report of a load that began before then.
+	// restartEndsAt is attachDelay after the site announced its stop, or after the last report of a load that began before then.
 	restartEndsAt time.Duration
 	storeWait
 }
@@ -78,7 +78,7 @@ func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender
 func (m *Machine) Detach(closed *Stream, now time.Duration) {
 	if closed.site.stream == closed {
 		closed.site.updateStoreWait(now)
-		closed.site.stream, closed.site.restartEndsAt = nil, now+attachDelay
+		closed.site.stream = nil
 		m.handleStreamChange(now)
 	}
 }
