@@ -76,6 +76,8 @@ var defects = []defect{
 			"if g.err == nil {\n\t\tg.err = kv.ErrRolledBack",
 			"if false {\n\t\tg.err = kv.ErrRolledBack",
 		}, {
+			"internal/store/storeclient/rollback.go", "else if version > g.restoreVersion {", "else if false {",
+		}, {
 			"internal/identity/auth/authenticator.go", "return ErrSuspended", "return nil",
 		}},
 		// A store node trusts its disk and skips recovery.
