@@ -86,9 +86,13 @@ func (f *siteFlow) hasAdvancingQueue(now time.Duration) bool {
 // hasCredit reports whether the site may get a request that is useless after deadline. It always
 // allows an occasional probe, since a site may have dropped all unacknowledged requests.
 func (f *siteFlow) hasCredit(deadline, now time.Duration) bool {
-	usedCredit := f.lastRequestID - f.acknowledgedID
+	usedCredit, windowSize := f.lastRequestID-f.acknowledgedID, f.window.getSize()
+	// Withheld requests take a free slot in no order, so one slot is reserved for those that would soon expire.
+	if deadline-now <= gather.MinSiteTimeout {
+		windowSize = min(windowSize+1, maxWindowSize)
+	}
 	return usedCredit == 0 ||
-		usedCredit < f.window.getSize() && time.Duration(usedCredit)*f.serviceTime < flow.MaxQueueingDelay && now+f.lastLatency < deadline ||
+		usedCredit < windowSize && time.Duration(usedCredit)*f.serviceTime < flow.MaxQueueingDelay && now+f.lastLatency < deadline ||
 		now-f.getRequest(f.lastRequestID).sentAt >= gather.MinSiteTimeout
 }
 
