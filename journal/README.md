@@ -21,6 +21,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A board trial of regimens](regimen-board-trial.md) | current |
 | [Duplicate sites](duplicate-sites.md) | current |
 | [Checking method version 4 with a second implementation](verifier-version-4.md) | current |
+| [Checking method version 5 with a second implementation](verifier-version-5.md) | current |
 | [Pooling, and what to do about confounding](pooling.md) | superseded by [posterior](posterior.md) |
 | [Method version 2](method-version-2.md) | superseded by [method-version-4](method-version-4.md) |
 | [Method version 2 against the alternatives](method-comparisons.md) | superseded by [posterior](posterior.md) |
@@ -89,6 +90,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | decision | status |
 |---|---|
 | [The query path: close on time, two paths, credits](query-path.md) | current |
+| [Where the time goes](where-the-time-goes.md) | current |
 | [The backlog of a site](site-backlog.md) | current |
 | [Stragglers and the first half second](stragglers.md) | current |
 | [One path while nothing is lost](adaptive-paths.md) | current |
@@ -210,6 +212,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Small rows that lead over large ones](small-rows.md) | current |
 | [A second board trial, and a sweep of real records](second-board-trial.md) | current |
 | [A third board trial](third-board-trial.md) | current |
+| [A fourth board trial](fourth-board-trial.md) | current |
 | [Classes without a listed regimen](unlisted-classes.md) | current |
 | [Patient statements in any field](patient-statements.md) | current |
 | [Checks that had been eased](restored-checks.md) | current |
