@@ -1,7 +1,7 @@
 # Where the time goes
 
-**Every figure in the tables was measured on the previous release, fc7bf43e, with a prototype of the trace.** The trace in the repository has run only on clusters of up to 12 sites,
-so its own cost, and the table of this release, are [still to be measured](#the-run-that-failed). [The manual](../docs/performance.md#tracing) has the command.
+**Every figure in the tables was measured on the previous release, fc7bf43e, with a prototype of the trace.** The trace in the repository has been summarized only on clusters of up to 12 sites,
+so its CPU cost, and the table of this release, are [still to be measured](#the-run-that-failed). [The manual](../docs/performance.md#tracing) has the command.
 
 ## Method
 
@@ -74,5 +74,18 @@ a response one at the entry, and a sync one atomic addition. Unlike the prototyp
 ## The run that failed
 
 Six runs of 400 sites on 32 cores were to compare commit 22e387b0, with and without the trace, against its parent. They had a timeout of 230 s, chosen from [an earlier cluster's](guard-speed.md) 81 to 88 s and 1,750 CPU-seconds.
-With both commits the imports alone took 141 to 168 s, and no cluster was ready at the timeout, after over 6,000 CPU-seconds. No query was sent, and why the start takes longer was not examined.
-Create the `TEMPLATE` first, without a timeout.
+With both commits the imports alone took 141 to 168 s, and no cluster was ready at the timeout, after over 6,000 CPU-seconds. No query was sent.
+We took that for a regression, but fc7bf43e needs as long: 289 s, of which the imports take 171. Create the `TEMPLATE` first, without a timeout.
+
+## The peak with method 5
+
+These cold runs of 30 s alternated on 32 AMD EPYC cores: 400 sites, 200 queries/s, seed 6173. All used a copy of one cluster that fc7bf43e had created, raised to network version 5 for the new commit.
+
+| build | p50 ms | p99 ms | CPU ms per query | ready after |
+|---|---|---|---|---|
+| fc7bf43e, three runs | 161.3, 160.9, 161.1 | 192.8, 192.7, 192.2 | 41.1 to 41.5 | 19 s |
+| 2108a29c, two runs | 161.9, 161.3 | 195.1, 194.2 | not measured | 49 to 51 s |
+| 2108a29c with the trace, one run | 162.7 | 195.7 | not measured | |
+
+No call failed. The fixes together cost about 2 ms at the p99, and were not measured one by one.
+The check of the answers takes about 80 s and hit the runs' timeout at the new commit, so its CPU, waits, misses and trace summary are missing. Why the first start after the upgrade is slower was not examined.
