@@ -127,10 +127,18 @@ func BenchmarkRefill(b *testing.B) {
 
 func TestEmptyNodeServesNewKeysBeforeItsRefill(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	// With the default limits, the backlog takes over a minute to copy under the race detector.
+	limits := acceptor.DefaultLimits()
+	limits.PageEntryCount /= 8
+	limits.LongBacklogEntryCount /= 8
+	c := newCluster(t, 3)
+	for _, node := range c.nodes {
+		node.options.limits = limits
+	}
+	c.create()
 	client, node := c.newClient(), c.nodes[0]
 	c.wipe(node)
-	c.fill(acceptor.DefaultLimits().PageEntryCount/2, c.nodes[1:]...)
+	c.fill(limits.PageEntryCount/2, c.nodes[1:]...)
 	c.put(client, "answer")
 	c.setRegister(client, "budget", "spent")
 	// Holding the lease stops the copy of the backlog.
