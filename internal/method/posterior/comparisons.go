@@ -3,7 +3,6 @@ package posterior
 import (
 	"math"
 
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
@@ -41,17 +40,17 @@ func (c *weightedCounts) computeRate() float64 {
 }
 
 // addComparisons compares the therapies within the whole block, which is exact, and adds by how much its strata change that comparison.
-func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts) {
+func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts, w *blockWorkspace) {
 	if len(arms) < 2 {
 		return
 	}
-	var s stratum
-	var total float64
+	s, total := &w.stratum, 0.0
+	s.size = 0
 	for _, arm := range arms {
 		s.addTherapy(arm.therapy, float64(arm.weight*arm.courses), float64(arm.weight*float64(block.Responders[arm.therapy])))
 		total += arm.courses
 	}
-	g.addStratum(&s)
+	g.addStratum(s)
 	for index, arm := range arms {
 		c, counts := &g.cells[arm.therapy].strata, weightedCounts{convertToFixed(s.counts[index]), convertToFixed(s.scores[index])}
 		c.comparable.add(counts)
@@ -61,20 +60,23 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 		c.unweightedOverlap += convertToFixed(arm.overlap)
 		c.fullOverlap += convertToFixed(arm.courses * (total - arm.courses) / total)
 	}
-	if s.size = 0; s.setVirtualCounts(block, arms) {
-		g.addVirtualStratum(block, &s)
+	if s.setVirtualCounts(block, arms) {
+		g.addVirtualStratum(block, w)
 	}
 }
 
 // clampToFixed is convertToFixed for a term of the virtual counts, which a valid packet's overlaps can make arbitrarily large.
 // The conversion of a value beyond int64 depends on the processor.
 func clampToFixed(value float64) int64 {
-	return convertToFixed(min(max(value, -maxVirtualTerm), maxVirtualTerm))
+	if math.Abs(value) > maxVirtualTerm { // A predicted branch costs less than min and max.
+		value = math.Copysign(maxVirtualTerm, value)
+	}
+	return convertToFixed(value)
 }
 
-// addVirtualStratum follows stratum.setVirtualCounts.
-func (g *groupSums) addVirtualStratum(block *evidence.Packet, s *stratum) {
-	var rates, levels [document.MaxTherapyCount]float64
+// addVirtualStratum follows setVirtualCounts on w.stratum.
+func (g *groupSums) addVirtualStratum(block *evidence.Packet, w *blockWorkspace) {
+	s, rates, levels := &w.stratum, &w.rates, &w.levels
 	var overlap float64
 	for index, therapy := range s.therapies[:s.size] {
 		courses, successes := float64(getCourseCount(block, int(therapy))), float64(block.Responders[therapy])

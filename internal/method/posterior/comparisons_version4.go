@@ -3,8 +3,8 @@ package posterior
 import "tolvera.example/oncopool/internal/method/evidence"
 
 // addComparisons replaces the strata of block by one virtual stratum, in which each therapy is compared with every other.
-func (version4) addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts) {
-	var s stratum
+func (version4) addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts, w *blockWorkspace) {
+	s := &w.stratum
 	if !s.setVirtualCounts(block, arms) {
 		return
 	}
@@ -12,7 +12,7 @@ func (version4) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 		weight := 1 / (1 + float64(WorkingCorrelation*count))
 		s.counts[index], s.scores[index] = float64(weight*count), float64(weight*s.scores[index])
 	}
-	g.addStratum(&s)
+	g.addStratum(s)
 }
 
 // addNoisyPacket uses one weight for all therapies, because a weight that depends on a noisy count biases the rate.

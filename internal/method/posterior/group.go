@@ -2,6 +2,7 @@ package posterior
 
 import (
 	"math"
+	"sync"
 
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -68,12 +69,31 @@ func listArms(block *evidence.Packet, buffer *[document.MaxTherapyCount + 1]armC
 	return buffer[:size]
 }
 
+// blockWorkspace is the scratch space of addBlock. As local variables, its arrays would be cleared for each block, and those that reach a method would be allocated.
+type blockWorkspace struct {
+	steps                  method
+	arms                   [document.MaxTherapyCount + 1]armCounts
+	stratum                stratum
+	rates, levels, between [document.MaxTherapyCount]float64
+	// remainder and its arrays are those of Sums.addBlocks.
+	remainder       evidence.Packet
+	remainderCounts [4][document.MaxTherapyCount]int32
+}
+
+var blockWorkspaces = sync.Pool{New: func() any { return new(blockWorkspace) }}
+
+// acquireBlockWorkspace returns an element of blockWorkspaces, which the caller must put back.
+func acquireBlockWorkspace(scope *Scope) *blockWorkspace {
+	w := blockWorkspaces.Get().(*blockWorkspace)
+	w.steps = scope.getMethod()
+	return w
+}
+
 // addBlock adds block, which is a part of packet or all of it. The weights depend on the courses of the whole packet.
-func (g *groupSums) addBlock(block, packet *evidence.Packet, steps method) {
+func (g *groupSums) addBlock(block, packet *evidence.Packet, w *blockWorkspace) {
 	g.patientCount += int64(block.PatientCount)
 	g.blockCount++
-	var buffer [document.MaxTherapyCount + 1]armCounts
-	arms := listArms(block, &buffer)
+	arms := listArms(block, &w.arms)
 	for index, arm := range arms {
 		successes, courses := float64(block.Responders[arm.therapy]), arm.courses
 		failures, otherCourses := courses-successes, float64(getCourseCount(packet, arm.therapy)-1)
@@ -90,8 +110,8 @@ func (g *groupSums) addBlock(block, packet *evidence.Packet, steps method) {
 		pairs := square * courses * (courses - 1)
 		c.squaredPairs += convertToFixed(pairs * pairs)
 	}
-	steps.addComparisons(g, block, arms)
-	g.addConcentrations(arms)
+	w.steps.addComparisons(g, block, arms, w)
+	g.addConcentrations(arms, &w.between)
 }
 
 // fitVirtualCounts changes counts so that, multiplied by scale, they are about those of one stratum with the given overlaps.
@@ -100,7 +120,7 @@ func fitVirtualCounts(counts, overlaps []float64) (scale float64) {
 	total := computeSum(counts)
 	for range iterationCount {
 		for index, count := range counts {
-			counts[index] = math.Sqrt(count * overlaps[index] * total / max(total-count, epsilon))
+			counts[index] = math.Sqrt(count * overlaps[index] * total / applyFloor(total-count, epsilon))
 		}
 		total = computeSum(counts)
 	}
@@ -112,6 +132,8 @@ type stratum struct {
 	size           int
 	therapies      [document.MaxTherapyCount]uint8
 	counts, scores [document.MaxTherapyCount]float64
+	// overlaps is scratch space of setVirtualCounts.
+	overlaps [document.MaxTherapyCount]float64
 }
 
 func (s *stratum) addTherapy(therapy int, count, score float64) {
@@ -121,17 +143,17 @@ func (s *stratum) addTherapy(therapy int, count, score float64) {
 
 // setVirtualCounts makes s one stratum with about the overlaps of arms, and the excesses of block as its scores. It returns false if arms hold no comparison.
 func (s *stratum) setVirtualCounts(block *evidence.Packet, arms []armCounts) bool {
-	var overlaps [document.MaxTherapyCount]float64
+	s.size = 0
 	for _, arm := range arms {
 		if arm.overlap > 0 {
-			overlaps[s.size] = arm.overlap
+			s.overlaps[s.size] = arm.overlap
 			s.addTherapy(arm.therapy, arm.courses, float64(evidence.GetCount(block.Excess, arm.therapy))/evidence.StratumScale)
 		}
 	}
 	if s.size < 2 {
 		return false
 	}
-	scale := fitVirtualCounts(s.counts[:s.size], overlaps[:s.size])
+	scale := fitVirtualCounts(s.counts[:s.size], s.overlaps[:s.size])
 	for index := range s.size {
 		s.counts[index] = float64(scale * s.counts[index])
 	}

@@ -8,7 +8,7 @@ import (
 // method holds the steps in which the method versions differ.
 type method interface {
 	// addComparisons adds the comparisons between arms, which are those of block.
-	addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts)
+	addComparisons(g *groupSums, block *evidence.Packet, arms []armCounts, w *blockWorkspace)
 	// addNoisyPacket adds the counts and comparisons of therapies to the first group.
 	addNoisyPacket(sums *Sums, packet *evidence.Packet, therapies []int)
 	// fitShifts estimates the shifts from the difference between the comparisons and the pooled rates.

@@ -130,3 +130,16 @@ func BenchmarkDecision(b *testing.B) {
 		}
 	}
 }
+
+func TestSummarizeAllocatesNothingPerPacket(t *testing.T) {
+	random, packets := rand.New(rand.NewPCG(1, 0)), make([]*evidence.Packet, 400)
+	for index := range packets {
+		packets[index] = drawBenchmarkPacket(random, 12, 1+index%3, 3)
+	}
+	for _, methodVersion := range []int{4, 5} {
+		scope := posterior.Scope{MethodVersion: methodVersion, TherapyCount: 12}
+		if count := testing.AllocsPerRun(5, func() { posterior.Summarize(packets, scope) }); count > 100 {
+			t.Errorf("method %d: %v allocations for %d packets, expected at most 100", methodVersion, count, len(packets))
+		}
+	}
+}

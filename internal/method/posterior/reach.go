@@ -22,8 +22,8 @@ func (c *concentration) computeReach() float64 {
 }
 
 // addConcentrations derives each therapy's sum of squares between the strata of a block from its overlap.
-// Chance adds to that sum in proportion to the number of strata, which is estimated from the other therapies.
-func (g *groupSums) addConcentrations(arms []armCounts) {
+// Chance adds to that sum in proportion to the number of strata, which is estimated from the other therapies. between is scratch space.
+func (g *groupSums) addConcentrations(arms []armCounts, between *[document.MaxTherapyCount]float64) {
 	var total, squareTotal, betweenTotal float64
 	for _, arm := range arms {
 		total, squareTotal = total+arm.courses, squareTotal+float64(arm.courses*arm.courses)
@@ -31,7 +31,6 @@ func (g *groupSums) addConcentrations(arms []armCounts) {
 	if total < minConcentrationCourses || len(arms) == 1 {
 		return
 	}
-	var between [document.MaxTherapyCount]float64
 	for index, arm := range arms {
 		between[index] = arm.courses*(total-arm.courses)/total - arm.overlap
 		betweenTotal += between[index]

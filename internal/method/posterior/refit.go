@@ -22,9 +22,11 @@ func (p *Posterior) Refit(packets []*evidence.Packet, ownBlockCount int64) *Post
 		group = &sums.groups[ownGroup]
 		group.blockCount += ownBlockCount
 	}
+	w := acquireBlockWorkspace(&sums.scope)
+	defer blockWorkspaces.Put(w)
 	for _, packet := range packets {
 		sums.countPacket(packet)
-		group.addBlock(packet, packet, sums.scope.getMethod())
+		group.addBlock(packet, packet, w)
 	}
 	return Fit(sums)
 }
