@@ -59,7 +59,7 @@ func NewAuthenticator(
 			return nil, err
 		}
 	}
-	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens), root: &Registry{}})
+	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens), root: &Registry{}, shards: &shardSet{}})
 	a.issuers.Store(new([]*issuer))
 	a.SetIssuers(ctx, issuers)
 	go a.followRegistry(ctx)
@@ -120,7 +120,9 @@ func (a *Authenticator) readRegistry(ctx context.Context, maxAge time.Duration) 
 	a.refreshMutex.Lock()
 	defer a.refreshMutex.Unlock()
 	next := *a.snapshot.Load()
-	isChanged, err := next.shards.applyDirectory(directory)
+	shards, err := next.shards.applyDirectory(directory)
+	isChanged := shards != next.shards
+	next.shards = shards
 	if err == nil && register.Version > next.rootVersion {
 		next.root, err = parseRegistry(register.Data)
 		next.rootVersion, isChanged = register.Version, true

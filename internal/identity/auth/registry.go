@@ -97,9 +97,7 @@ func readShards(ctx context.Context, store kv.Client) (*shardSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var shards shardSet
-	_, err = shards.applyDirectory(directory)
-	return &shards, err
+	return new(shardSet).applyDirectory(directory)
 }
 
 func readRoot(ctx context.Context, store kv.Client) (*Registry, error) {
@@ -205,8 +203,8 @@ func ResumeAccess(ctx context.Context, store kv.Client) (deleted []TokenRecord, 
 	if err != nil {
 		return nil, err
 	}
-	var shards shardSet
-	if _, err := shards.applyDirectory(directory); err != nil {
+	shards, err := new(shardSet).applyDirectory(directory)
+	if err != nil {
 		return nil, err
 	}
 	err = updateRegistry(ctx, store, func(registry *Registry) error {

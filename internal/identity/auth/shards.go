@@ -18,31 +18,40 @@ const (
 	shardCount            = 64
 )
 
-func formatShardKey(shardIndex int) string { return fmt.Sprintf("%s/%02x", registryKey, shardIndex) }
+var shardKeys = func() (keys [shardCount]string) {
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%s/%02x", registryKey, index)
+	}
+	return keys
+}()
 
 // findShardKey gives all tokens of a requester one shard, so one swap checks that the requester has a single role.
 func findShardKey(requester string) string {
-	return formatShardKey(int(sha256.Sum256([]byte(FoldRequester(requester)))[0]) % shardCount)
+	return shardKeys[sha256.Sum256([]byte(FoldRequester(requester)))[0]%shardCount]
 }
 
-// shardSet holds the parsed shards by index. One that was never written is zero.
+// shardSet holds the parsed shards by index. One that was never written is zero. A set is immutable.
 type shardSet [shardCount]struct {
 	version uint64
 	Registry
 }
 
-// applyDirectory parses the shards that are newer in directory, and reports whether there was one.
-func (s *shardSet) applyDirectory(directory *kv.Directory) (isChanged bool, err error) {
-	for index := range s {
-		if register := directory.Registers[formatShardKey(index)]; register.Version > s[index].version {
+// applyDirectory returns a copy of s with the shards that are newer in directory, or s if there is none.
+func (s *shardSet) applyDirectory(directory *kv.Directory) (*shardSet, error) {
+	next := s
+	for index, key := range &shardKeys {
+		if register := directory.Registers[key]; register.Version > s[index].version {
 			shard, err := parseRegistry(register.Data)
 			if err != nil {
-				return false, fmt.Errorf("%s: %w", formatShardKey(index), err)
+				return nil, fmt.Errorf("%s: %w", key, err)
 			}
-			s[index].version, s[index].Registry, isChanged = register.Version, *shard, true
+			if next == s {
+				next = new(*s)
+			}
+			next[index].version, next[index].Registry = register.Version, *shard
 		}
 	}
-	return isChanged, nil
+	return next, nil
 }
 
 // addTokens returns a copy of root with the valid tokens of the shards.

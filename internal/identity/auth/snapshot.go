@@ -22,7 +22,7 @@ type registrySnapshot struct {
 	// root, at rootVersion, and shards are the registers from which registryIndex was built.
 	root           *Registry
 	rootVersion    uint64
-	shards         shardSet
+	shards         *shardSet
 	storeRestoreID uint64
 	// readAt is the start of the read, so the snapshot holds every earlier write. It is zero before the first read.
 	readAt time.Time
