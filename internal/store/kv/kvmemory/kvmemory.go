@@ -17,7 +17,7 @@ type Store struct {
 	values     map[string]kv.Value
 	registers  map[string]kv.Register
 	directory  *kv.Directory
-	indexNames []string
+	indexNames []string // sorted and distinct
 	failure    error
 }
 
@@ -76,9 +76,12 @@ func (s *Store) ListRegisters(_ context.Context, prefix string) ([]string, error
 func (s *Store) ListIndex(_ context.Context, prefix string, maxCount int) ([]string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	names := slices.DeleteFunc(slices.Sorted(slices.Values(s.indexNames)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
-	names = slices.Compact(names)
-	return names[:min(len(names), maxCount)], s.failure
+	start, _ := slices.BinarySearch(s.indexNames, prefix)
+	end := start
+	for end < len(s.indexNames) && end-start < maxCount && strings.HasPrefix(s.indexNames[end], prefix) {
+		end++
+	}
+	return slices.Clone(s.indexNames[start:end]), s.failure
 }
 
 // CompareAndSwap implements kv.Client.
@@ -132,7 +135,12 @@ func (w *write) Commit(_ context.Context, value kv.Value) (kv.Value, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, isFound := s.values[w.key]; !isFound && s.failure == nil {
-		s.values[w.key], s.indexNames = value, append(s.indexNames, w.indexNames...)
+		s.values[w.key] = value
+		for _, name := range w.indexNames {
+			if index, isListed := slices.BinarySearch(s.indexNames, name); !isListed {
+				s.indexNames = slices.Insert(s.indexNames, index, name)
+			}
+		}
 	}
 	return s.values[w.key], s.failure
 }
