@@ -44,17 +44,20 @@ func TestRowMatchesTheFindingsOfAQueryUnderTheCurrentEndpoint(t *testing.T) {
 	}
 }
 
+// In the bubble, parsing takes no time, so interpretationTimeout cannot decide the result.
 func TestRowsResponseHasABoundedSize(t *testing.T) {
-	var cell strings.Builder
-	for index := range eligibility.MaxTherapyCount {
-		fmt.Fprintf(&cell, "qq%dzz,", index)
-	}
-	rows, responseSize := newFixture(t, config.Network{}).postRows(
-		client.BoardRow{CancerType: "LUAD", PriorTherapies: cell.String() + strings.Repeat("x", 50_000)},
-		client.BoardRow{CancerType: "LUAD", Findings: strings.Repeat("TNBC;", 2000)})
-	if responseSize > 2*maxCorrectionBytes || len(rows[0].Errors) != eligibility.MaxTherapyCount || !strings.Contains(rows[1].Errors[0].Message, "the limit is 8192") {
-		t.Errorf("the response has %d bytes, %d errors in row 0, and %q in row 1", responseSize, len(rows[0].Errors), rows[1].Errors[0].Message)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var cell strings.Builder
+		for index := range eligibility.MaxTherapyCount {
+			fmt.Fprintf(&cell, "qq%dzz,", index)
+		}
+		rows, responseSize := newFixture(t, config.Network{}).postRows(
+			client.BoardRow{CancerType: "LUAD", PriorTherapies: cell.String() + strings.Repeat("x", 50_000)},
+			client.BoardRow{CancerType: "LUAD", Findings: strings.Repeat("TNBC;", 2000)})
+		if responseSize > 2*maxCorrectionBytes || len(rows[0].Errors) != eligibility.MaxTherapyCount || !strings.Contains(rows[1].Errors[0].Message, "the limit is 8192") {
+			t.Errorf("the response has %d bytes, %d errors in row 0, and %q in row 1", responseSize, len(rows[0].Errors), rows[1].Errors[0].Message)
+		}
+	})
 }
 
 func TestParserDoesNotRunAfterTheClientHasLeft(t *testing.T) {
