@@ -22,6 +22,10 @@ import (
 
 const childVariable = "ONCOPOOL_FILE_FAULTS_CHILD"
 
+// maxParallelTestCount limits the child's parallel tests. One goroutine serves the system calls of all of them,
+// so further tests only lengthen each call, until the timeouts of the code under test expire.
+const maxParallelTestCount = 2
+
 // systemCall describes a call whose first argument is a descriptor. With hasPath, the second is a path relative to it.
 type systemCall struct {
 	name            string
@@ -60,7 +64,8 @@ func RunSupervised(t *testing.T, test func(), arguments ...string) {
 		return
 	}
 	var output bytes.Buffer
-	child := exec.CommandContext(t.Context(), os.Args[0], append(arguments, "-test.run=^"+t.Name()+"$", fmt.Sprint("-test.v=", testing.Verbose()))...)
+	child := exec.CommandContext(t.Context(), os.Args[0], append(arguments,
+		"-test.run=^"+t.Name()+"$", fmt.Sprint("-test.v=", testing.Verbose()), fmt.Sprint("-test.parallel=", maxParallelTestCount))...)
 	child.Env, child.Stdout, child.Stderr = append(os.Environ(), childVariable+"="+t.Name()), &output, &output
 	listeners, exited := make(chan int), make(chan error, 1)
 	go func() {
