@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/acceptor"
@@ -21,7 +22,10 @@ import (
 // checkpointName is the subdirectory of the data directory that holds hard links during a backup.
 const checkpointName = "checkpoint"
 
-const verificationCacheBytes = 32 << 20
+const (
+	verificationCacheBytes = 32 << 20
+	backupReadyTimeout     = 30 * time.Second
+)
 
 // maxClockSkew is how far the clocks of a network's hosts may differ.
 const maxClockSkew = 24 * time.Hour
@@ -35,7 +39,7 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 	if err != nil {
 		return err
 	}
-	selfIndex := slices.IndexFunc(options.Nodes, func(node transport.Peer) bool { return node.Name == options.Name })
+	selfIndex := slices.IndexFunc(options.Nodes, func(peer transport.Peer) bool { return peer.Name == options.Name })
 	conn, err := endpoint.Connect(ctx, options.Nodes[selfIndex], nil)
 	if err != nil {
 		return fmt.Errorf("the node must be running: %w", err)
@@ -153,6 +157,20 @@ func (d *database) checkBatchNumber(minBatchNumber uint64) error {
 		return fmt.Errorf("the write-ahead log is corrupt: it ends at batch %d, expected at least %d", d.batchNumber, minBatchNumber)
 	}
 	return nil
+}
+
+// waitUntilReadyForBackup returns nil once the node is ready and has passed the test of its resumeGuard.
+// It waits up to backupReadyTimeout only for a node that has voted in this run, because a pause or a slow peer delays that one briefly.
+func (s *Server) waitUntilReadyForBackup(ctx context.Context) error {
+	for deadline := time.Now().Add(backupReadyTimeout); ; sleepUnlessDone(ctx, probeRetryInterval) {
+		err := s.CheckReady()
+		if err == nil && !s.resumeGuard.probeQuorum(ctx) {
+			err = errMajorityUnreachable
+		}
+		if err == nil || ctx.Err() != nil || !s.acceptor.IsCurrent() || errors.Is(err, node.ErrNeedsOperator) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // createCheckpoint replaces the directory checkpoint with hard links to the current state. It returns a batch that the checkpoint holds.

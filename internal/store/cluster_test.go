@@ -7,12 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tolvera.example/oncopool/internal/identity/pki/pkitest"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -66,7 +65,7 @@ func newCluster(test testing.TB, nodeCount int) *testCluster {
 	for _, peer := range c.peers {
 		logger := slog.New(slog.NewTextHandler(test.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 		c.nodes = append(c.nodes, &testNode{
-			options:  Options{Name: peer.Name, Nodes: c.peers, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), Logger: logger, CacheBytes: getCacheBytes(test)},
+			options:  Options{Name: peer.Name, Nodes: c.peers, DataDirectory: "/data", FileSystem: newCrashableDisk(), Logger: logger, CacheBytes: getCacheBytes(test)},
 			endpoint: c.newEndpoint(transport.RoleStore, peer.Name), stop: func() {},
 		})
 	}
@@ -187,8 +186,8 @@ func (c *testCluster) start(nodes ...*testNode) {
 			node.address.Store(nil)
 			cancel()
 			err := <-result
-			if disk, isInMemory := node.options.FileSystem.(*vfs.MemFS); isInMemory {
-				node.options.FileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+			if disk, isInMemory := node.options.FileSystem.(*crashableDisk); isInMemory {
+				node.options.FileSystem = disk.cloneSynced()
 			}
 			if err := errors.Join(err, server.Close()); err != nil {
 				c.test.Error(err)
@@ -214,24 +213,27 @@ func (c *testCluster) wipe(nodes ...*testNode) {
 		if node.options.FileSystem == nil {
 			node.options.DataDirectory = c.test.TempDir()
 		} else {
-			node.options.FileSystem = vfs.NewCrashableMem()
+			node.options.FileSystem = newCrashableDisk()
 		}
 	}
 }
 
 // snapshotDisk returns a function that stops the node and rolls its disk back to the present.
 func (c *testCluster) snapshotDisk(node *testNode) (rollBack func()) {
-	snapshot := node.options.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	snapshot := node.options.FileSystem.(*crashableDisk).cloneSynced()
 	return func() {
 		c.stop(node)
 		node.options.FileSystem = snapshot
 	}
 }
 
+// awaitReady also waits until the end of each recovery is durable, because a power loss or a snapshot may follow.
 func (c *testCluster) awaitReady(nodes ...*testNode) {
 	c.test.Helper()
 	for _, node := range nodes {
 		require.WaitUntil(c.test, testTimeout, node.options.Name+" is ready", func() bool { return node.CheckReady() == nil })
+		writeCount := node.acceptor.GetWriteCount()
+		require.WaitUntil(c.test, testTimeout, node.options.Name+" has synced its disk", func() bool { return node.syncer.durableCount.Load() >= writeCount })
 	}
 }
 
@@ -240,9 +242,19 @@ func (c *testCluster) newClient() kv.Client {
 }
 
 // newPollingClient returns a client that reads the directory until the test ends, as a coordinator does.
+// A client that was paused confirms no disk, so its clock omits the time in which the test's process did not run.
 func (c *testCluster) newPollingClient(name string) *storeclient.Client {
 	ctx := c.test.Context()
 	client := storeclient.New(ctx, c.newEndpoint(transport.RoleCoordinator, name), c.peers)
+	const tickInterval = 50 * time.Millisecond
+	var tickCount atomic.Int64
+	startedAt := time.Now()
+	client.SetReportClock(func() time.Time { return startedAt.Add(time.Duration(tickCount.Load()) * tickInterval) })
+	go func() {
+		for ticks := time.Tick(tickInterval); ctx.Err() == nil; <-ticks {
+			tickCount.Add(1)
+		}
+	}()
 	require.Value(client.SyncDirectory(ctx))
 	go func() {
 		for ; ctx.Err() == nil; sleepUnlessDone(ctx, 100*time.Millisecond) {
@@ -267,8 +279,19 @@ func (c *testCluster) put(client kv.Client, key string) {
 func (c *testCluster) expectSaved(key string) {
 	c.test.Helper()
 	if value, err := c.newClient().Get(c.newContext(testTimeout), key); err != nil || !value.Equal(kvtest.NewValue(key)) {
-		c.test.Fatalf("Get(%q) returned %q with error %v", key, value, err)
+		c.test.Fatalf("Get(%q) returned %q with error %v\n%s", key, value, err, c.describeNodes())
 	}
+}
+
+// describeNodes returns a line with the readiness of each running node.
+func (c *testCluster) describeNodes() string {
+	var lines strings.Builder
+	for _, node := range c.nodes {
+		if node.address.Load() != nil {
+			fmt.Fprintln(&lines, node.options.Name, node.CheckReady())
+		}
+	}
+	return lines.String()
 }
 
 func (c *testCluster) expectUnavailable(key string) {

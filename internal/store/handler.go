@@ -24,7 +24,10 @@ const (
 	maxQueuedPeerCalls = 32
 )
 
-var errQueueFull = errors.New("the store node's request queue is full (a slow or full disk, or load)")
+var (
+	errQueueFull           = errors.New("the store node's request queue is full (a slow or full disk, or load)")
+	errMajorityUnreachable = errors.New("the store node does not reach a majority of the nodes")
+)
 
 // acceptGuarded is accept behind the resumeGuard. Only a member's connection can start a recovery.
 func (s *Server) acceptGuarded(ctx context.Context, conn *transport.Conn) (transport.Handler, error) {
@@ -33,13 +36,14 @@ func (s *Server) acceptGuarded(ctx context.Context, conn *transport.Conn) (trans
 	case err != nil:
 	case peer.Role != transport.RoleStore:
 		handler = s.resumeGuard.guardClient(ctx, conn, handler)
-	case peer.Name != s.options.Name && slices.Contains(s.acceptor.GetMembership().Members, peer.Name):
+	case peer.Name == s.options.Name: // A backup waits for the test in its call.
+	case slices.Contains(s.acceptor.GetMembership().Members, peer.Name):
 		if link := s.peers.getPeer(peer.Name).link.Load(); link != nil {
 			link.Redial()
 		}
 		s.resumeGuard.admitConn(ctx)
 	case s.acceptor.IsServing() && !s.resumeGuard.probeQuorum(ctx):
-		err = errors.New("the store node does not reach a majority of the nodes")
+		err = errMajorityUnreachable
 	}
 	if err == nil && conn.Peer().Role == transport.RoleCoordinator {
 		handler = s.witness.wrapHandler(conn, handler, s.getUptime)
@@ -60,7 +64,7 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 			},
 		}, nil
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
-		return transport.Handler{OnCall: s.handleBackupCall}, nil
+		return transport.Handler{OnCall: func(call transport.Call, _ []byte) { s.handleBackupCall(ctx, call) }}, nil
 	case peer.Role == transport.RoleStore:
 		lease := &s.peers.getPeer(peer.Name).lease
 		return transport.Handler{OnCall: func(call transport.Call, payload []byte) {
@@ -194,13 +198,15 @@ func (s *Server) handlePeerCall(conn *transport.Conn, call transport.Call, paylo
 	}
 }
 
-func (s *Server) handleBackupCall(call transport.Call, _ []byte) {
+func (s *Server) handleBackupCall(ctx context.Context, call transport.Call) {
 	if call.Kind != protocol.KindCheckpoint {
 		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
 		return
 	}
 	s.enqueue(s.peerCalls, call, func() {
-		if batchNumber, err := s.createCheckpoint(filepath.Join(s.options.DataDirectory, checkpointName)); err != nil {
+		if err := s.waitUntilReadyForBackup(ctx); err != nil {
+			call.Fail(err)
+		} else if batchNumber, err := s.createCheckpoint(filepath.Join(s.options.DataDirectory, checkpointName)); err != nil {
 			call.Fail(err)
 		} else {
 			call.Respond(wire.Marshal(batchNumber))

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -115,7 +113,7 @@ func TestSecondProcessWaitsUntilFirstStops(t *testing.T) {
 	c := startCluster(t, 3)
 	original := c.nodes[0]
 	clone := &testNode{options: original.options, endpoint: c.newEndpoint(transport.RoleStore, original.options.Name)}
-	clone.options.FileSystem = original.options.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	clone.options.FileSystem = original.options.FileSystem.(*crashableDisk).cloneSynced()
 	sessionID := original.acceptor.GetVotingSession()
 	c.start(clone)
 	require.WaitUntil(t, testTimeout, "the clone names the cause", func() bool { return errors.Is(clone.CheckReady(), errDuplicateProcess) })

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -66,6 +67,15 @@ func TestNewConnectionBesidePausedMinorityNeedsNoRecovery(t *testing.T) {
 	if status := c.readOnNewConnection(0); status == protocol.StatusUnavailable || node.acceptor.GetVotingSession() != sessionID {
 		t.Errorf("the node replied with status %d, or recovered again", status)
 	}
+}
+
+func TestBackupWaitsForSlowPeers(t *testing.T) {
+	t.Parallel()
+	c := startClusterOnRealDisks(t, 3)
+	pauseNodes(true, c.nodes[1:]...)
+	time.AfterFunc(probeTimeout+time.Second, func() { pauseNodes(false, c.nodes...) })
+	c.createBackup(c.nodes[0])
+	require.Equal(t, c.nodes[1].isPaused.Load(), false)
 }
 
 func TestNewClientDoesNotStopNodeThatReachesNoPeer(t *testing.T) {

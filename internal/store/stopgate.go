@@ -16,14 +16,16 @@ const (
 	// the wait up to maxStopDelay, which is below the TimeoutStopSec of the systemd unit.
 	peerReturnTimeout = 3 * time.Second
 	maxStopDelay      = 8 * time.Second
-	stopPollInterval  = 50 * time.Millisecond
+	// maxUnsealedStopDelay replaces it in the last step of the node's own recovery, where a stop would be no better than a kill.
+	maxUnsealedStopDelay = time.Minute
+	stopPollInterval     = 50 * time.Millisecond
 	// stopCallTimeout is how long a paused or distant peer can delay one poll.
 	stopCallTimeout = 500 * time.Millisecond
 )
 
 // stopState is the result of protocol.KindStopNotice. It is encoded as CBOR, and is zero for a peer without a connection.
 type stopState struct {
-	// IsRunning also holds for a connected peer whose call timed out, and for one that sent a notice during the poll.
+	// IsRunning also holds for a connected peer whose call timed out or whose disk has stalled, and for one that sent a notice during the poll.
 	IsRunning, IsVoting, IsRecovering, IsStopping bool
 	// ConnectedPeers is the result of resumeGuard.listConnectedPeers.
 	ConnectedPeers []string
@@ -43,16 +45,18 @@ func (s *Server) handleStopNotice(peerName string) stopState {
 	// In this order, an admission that started a recovery shows in one of the two results.
 	connectedPeers := s.resumeGuard.listConnectedPeers()
 	isRecovering := s.acceptor.IsRecovering()
-	isVoting := !isRecovering && s.acceptor.IsRecovered() && s.checkDisk() == nil
+	isRecovered := !isRecovering && s.acceptor.IsRecovered()
+	isDiskStalled := s.checkDisk() != nil
 	gate := &s.stopGate
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	if !slices.Contains(gate.noticeSenders, peerName) {
 		gate.noticeSenders = append(gate.noticeSenders, peerName)
 	}
-	isVoting = isVoting && !gate.hasLeft
+	isRecovered = isRecovered && !gate.hasLeft
 	return stopState{
-		IsRunning: isVoting || isRecovering, IsVoting: isVoting, IsRecovering: isRecovering, IsStopping: gate.isStopping, ConnectedPeers: connectedPeers,
+		IsRunning: isRecovered || isRecovering, IsVoting: isRecovered && !isDiskStalled, IsRecovering: isRecovering,
+		IsStopping: gate.isStopping, ConnectedPeers: connectedPeers,
 	}
 }
 
@@ -60,35 +64,59 @@ func (s *Server) handleStopNotice(peerName string) stopState {
 // After peerReturnTimeout or maxStopDelay it seals the disk instead. The node must keep running meanwhile, and stop afterwards.
 // An interrupted node first finishes its recovery: the return of a restarted peer interrupts the rest of a bare majority.
 func (s *Server) waitUntilDispensable(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxStopDelay)
-	defer cancel()
-	var votingPeers []string
-	for returnDeadline := time.Now().Add(peerReturnTimeout); s.acceptor.IsCurrent(); sleepUnlessDone(ctx, stopPollInterval) {
-		if s.acceptor.IsRecovering() {
-			returnDeadline = time.Now().Add(peerReturnTimeout)
-		}
-		isOverdue := ctx.Err() != nil || time.Now().After(returnDeadline)
-		if isOverdue {
-			s.logger.Warn("stopping although the store needs this node for its majority")
-			s.acceptor.Seal(votingPeers)
-			return
-		}
+	startedAt := time.Now()
+	ranks := peerRanks{}
+	for returnDeadline := startedAt.Add(peerReturnTimeout); s.acceptor.IsCurrent(); sleepUnlessDone(ctx, stopPollInterval) {
 		members := s.acceptor.GetMembership().Members
-		// A poll that maxStopDelay cut short would take every peer for absent.
+		// A poll that ctx cut short would take every peer for absent.
 		states, hasLeft := s.tryLeave(context.WithoutCancel(ctx), members)
 		if hasLeft {
 			return
 		}
-		votingPeers = nil
-		for index, state := range states {
-			if state.IsVoting {
-				votingPeers = append(votingPeers, members[index])
-			}
-			if state.IsRecovering {
-				returnDeadline = time.Now().Add(peerReturnTimeout)
-			}
+		ranks.update(members, states)
+		if s.acceptor.IsRecovering() || slices.ContainsFunc(states, func(state stopState) bool { return state.IsRecovering }) {
+			returnDeadline = time.Now().Add(peerReturnTimeout)
+		}
+		elapsed := time.Since(startedAt)
+		isOverdue := ctx.Err() != nil || elapsed > maxStopDelay || time.Now().After(returnDeadline)
+		if isOverdue && (s.acceptor.Seal(ranks.selectSealPeers(members)) || ctx.Err() != nil || elapsed > maxUnsealedStopDelay) {
+			s.logger.Warn("stopping although the store needs this node for its majority")
+			return
 		}
 	}
+}
+
+// peerRanks holds, by name, how likely each running peer is to vote at the node's next start.
+type peerRanks map[string]int
+
+const (
+	rankUnresponsive = iota + 1
+	// rankResponsive is a peer that recovers, or has replied to an earlier poll.
+	rankResponsive
+	rankVoting
+)
+
+// update takes the states of members in a poll.
+func (r peerRanks) update(members []string, states []stopState) {
+	for index, name := range members {
+		switch state := states[index]; {
+		case state.IsVoting:
+			r[name] = rankVoting
+		case state.IsRecovering:
+			r[name] = rankResponsive
+		case state.IsRunning:
+			r[name] = min(max(r[name], rankUnresponsive), rankResponsive)
+		default:
+			delete(r, name)
+		}
+	}
+}
+
+// selectSealPeers returns the best peers, and no more than complete a quorum of members: a seal needs all of its peers.
+func (r peerRanks) selectSealPeers(members []string) []string {
+	names := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return r[name] == 0 })
+	slices.SortStableFunc(names, func(left, right string) int { return r[right] - r[left] })
+	return names[:min(len(names), protocol.GetQuorumSize(len(members))-1)]
 }
 
 // tryLeave polls the peers once, and returns the state of each member.

@@ -3,8 +3,10 @@ package store
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -96,6 +98,54 @@ func TestRollingRestartOfABareMajority(t *testing.T) {
 	c.stop(node)
 	c.start(node)
 	c.expectSaved("answer")
+}
+
+func TestSealNamesTheBestPeersThatCompleteAQuorum(t *testing.T) {
+	// Each letter is a member in one poll: voting, recovering, timed out, or the node itself or absent (-).
+	statesByLetter := map[rune]stopState{'v': {IsRunning: true, IsVoting: true}, 'r': {IsRunning: true, IsRecovering: true}, 't': {IsRunning: true}}
+	for polls, expected := range map[string]string{
+		"-vv--": "bc", "-tt--": "bc", "-trv-": "dc", "-tvv- -ttt-": "cd", "-vvt- --tt-": "cd", "-vvv-": "bc", "-v- -t-": "b", "---": "",
+	} {
+		ranks := peerRanks{}
+		var members []string
+		for poll := range strings.FieldsSeq(polls) {
+			members = strings.Split("abcde"[:len(poll)], "")
+			var states []stopState
+			for _, letter := range poll {
+				states = append(states, statesByLetter[letter])
+			}
+			ranks.update(members, states)
+		}
+		if actual := strings.Join(ranks.selectSealPeers(members), ""); actual != expected {
+			t.Errorf("after the polls %q the seal names %q, expected %q", polls, actual, expected)
+		}
+	}
+}
+
+func TestCleanRestartBesideASlowPeerOfABareMajority(t *testing.T) {
+	for name, slowDown := range map[string]func(peer *testNode){
+		"no reply in time": func(peer *testNode) { peer.isPaused.Store(true) },
+		"a stalled fsync": func(peer *testNode) {
+			peer.syncTimer.mutex.Lock()
+			defer peer.syncTimer.mutex.Unlock()
+			peer.syncTimer.longest[0], peer.syncTimer.windowStart = maxReadySync, time.Now()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterOnRealDisks(t, 3)
+			peer, node := c.nodes[0], c.nodes[1]
+			c.waitUntilConnected(node, 2)
+			c.stop(c.nodes[2])
+			c.putOnce("answer")
+			slowDown(peer)
+			node.waitUntilDispensable(t.Context())
+			peer.isPaused.Store(false)
+			c.stop(node)
+			c.start(node)
+			c.expectSaved("answer")
+		})
+	}
 }
 
 // waitUntilConnected waits until node has dialed peerCount running peers.

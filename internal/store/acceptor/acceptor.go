@@ -106,6 +106,8 @@ type Acceptor struct {
 	coldStartScope ColdStartScope
 	// hasLongBacklog is set once a page has reached Limits.LongBacklogEntryCount.
 	hasLongBacklog bool
+	// isSealed keeps the run from recovering after Seal, which would void the seal.
+	isSealed bool
 }
 
 // Open starts a run of the node on storage, which may be empty or rolled back. The

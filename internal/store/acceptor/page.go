@@ -212,7 +212,7 @@ func (p *Page) admitToCollection() bool {
 	a.mergeVector(p.reply.Vector)
 	a.logEndsAtPull[p.request.peerIndex] = max(a.logEndsAtPull[p.request.peerIndex], p.request.ownLogEnd)
 	// A node that may lack marks continues its second collection while it votes.
-	isCollecting := a.selfIndex >= 0 && (!a.recovery.isComplete || !a.hasAllMarks)
+	isCollecting := a.selfIndex >= 0 && !a.isSealed && (!a.recovery.isComplete || !a.hasAllMarks)
 	if !isCollecting || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated {
 		return false
 	}

@@ -198,6 +198,19 @@ func TestColdStartReportsAMissedWriteOnce(t *testing.T) {
 	require.Equal(t, s.getRestoreVersion(0), 1)
 }
 
+func TestPauseOfAClientKeepsItsEarlierReport(t *testing.T) {
+	for faults, isRecoveryExpected := range map[string]bool{"rr-rr": true, "oo-rr": false} {
+		s := newScript(100)
+		write := protocol.Entry{Key: "vanswer", Ballot: protocol.Ballot{Epoch: s.getVector(0).Epoch(), Round: 1, ProposerID: 1}}
+		present := s.applyFaults(faults)
+		for _, index := range present {
+			s.pull(index, present...)
+		}
+		s.sendReport(protocol.ClientReport{ConfirmedWrites: protocol.AppendEntry(nil, write), IsContinuous: true}, present...)
+		require.Equal(t, s.recoverWithReport(protocol.ClientReport{}, present...), isRecoveryExpected)
+	}
+}
+
 func TestRestartsDoNotHideARollbackFromTheReturningNode(t *testing.T) {
 	s, present := newScript(100), []int{0, 1, 2, 3}
 	restartInTurn := func(nodes ...int) {

@@ -26,13 +26,19 @@ func (a *Acceptor) SetConfirmedWrite(clientName string, write protocol.Entry) {
 	a.confirmedWrites[clientName] = write
 }
 
-// SetClientReport replaces what the current recovery knows from the client called clientName.
+// SetClientReport updates what the current recovery knows from the client called clientName.
 func (a *Acceptor) SetClientReport(clientName string, report protocol.ClientReport) error {
 	writes, err := protocol.ParseEntries(report.ConfirmedWrites)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err == nil && !a.recovery.isComplete {
-		a.recovery.reports[clientName] = clientReport{writes, report.RestoreVersion, report.IsContinuous}
+		// A pause of the client after its report changes nothing about the disks that it has confirmed.
+		previous := a.recovery.reports[clientName]
+		wasContinuous := previous.isContinuous && previous.restoreVersion == report.RestoreVersion
+		if wasContinuous && !report.IsContinuous {
+			writes = slices.Concat(previous.confirmedWrites, slices.DeleteFunc(writes, func(write protocol.Entry) bool { return slices.Contains(previous.confirmedWrites, write) }))
+		}
+		a.recovery.reports[clientName] = clientReport{writes, report.RestoreVersion, report.IsContinuous || wasContinuous}
 	}
 	return err
 }

@@ -2,13 +2,13 @@ package collection
 
 import "tolvera.example/oncopool/internal/store/protocol"
 
-// Seal is the last write of a node that stopped while it voted. A sealed disk holds every vote of that session, so it
+// Seal is the last write of a node that stopped with its memory of a voting session. A sealed disk holds every vote of that session, so it
 // is current unless a later session has voted. One of Peers would know of that: a later session has claimed
 // its incarnation either from all of them under this seal, or from too many peers to have missed them.
 type Seal struct {
 	// Incarnation is that of the sealed session.
 	Incarnation uint64
-	// Peers were voting at the stop.
+	// Peers are those that were most likely to keep running at the stop.
 	Peers protocol.NodeSet
 }
 

@@ -75,6 +75,7 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 		failures: make([]atomic.Pointer[error], max(len(nodes), protocol.MaxNodeCount)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	c.directory.client, c.directory.mirror = c, proposer.NewMirror(protocol.MinNodeCount)
+	c.reporter.getTime = time.Now
 	c.bases.byFamily = cache.New[uint64, hashedChunk](basesPerGeneration)
 	c.guard.client, c.guard.wake, c.guard.reports = c, make(chan struct{}, 1), make(chan uint64, 1)
 	c.unansweredSince, c.createdAt = make([]atomic.Int64, len(c.failures)), time.Now()

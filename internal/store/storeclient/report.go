@@ -18,6 +18,8 @@ var restoreEntryKey = protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey)
 // reporter keeps a client's protocol.ClientReport. It is safe for concurrent use.
 type reporter struct {
 	mutex sync.Mutex
+	// getTime is time.Now, unless SetReportClock has replaced it.
+	getTime func() time.Time
 	reportState
 }
 
@@ -44,7 +46,7 @@ func (r *reporter) recordOwnWrite(write protocol.Entry) {
 func (r *reporter) recordRoundStart() (startedAt time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
+	now := r.getTime()
 	if now.Sub(r.roundStartedAt) > maxRoundGap {
 		r.pollingSince, r.isContinuous = now, false
 	}
@@ -73,7 +75,7 @@ func (r *reporter) newReport() protocol.ClientReport {
 	defer r.mutex.Unlock()
 	report := protocol.ClientReport{
 		ConfirmedWrites: slices.Concat(r.nodeWrites[:]...), RestoreVersion: r.restoreVersion,
-		IsContinuous: r.isContinuous && r.hasWritten && time.Since(r.roundStartedAt) <= maxRoundGap,
+		IsContinuous: r.isContinuous && r.hasWritten && r.getTime().Sub(r.roundStartedAt) <= maxRoundGap,
 	}
 	if r.ownWrite.Key != "" {
 		report.ConfirmedWrites = protocol.AppendEntry(report.ConfirmedWrites, r.ownWrite)
@@ -105,6 +107,13 @@ func (r *reporter) loadOwnWrite(encoded []byte, restoreVersion uint64) {
 	if restoreVersion >= r.restoreVersion {
 		r.ownWrite, r.restoreVersion = entries[0], restoreVersion
 	}
+}
+
+// SetReportClock replaces the clock on which the client detects its own pauses. It is for tests, and must precede the client's first use.
+func (c *Client) SetReportClock(getTime func() time.Time) {
+	c.reporter.mutex.Lock()
+	defer c.reporter.mutex.Unlock()
+	c.reporter.getTime = getTime
 }
 
 // ContinueFrom makes the client report what previous, an ended client of the same process, knew. It must precede the client's first use.
