@@ -48,7 +48,7 @@ type checkpointCopy struct {
 	// connCount halves after each attempt that stalls, so that a single part can arrive in time on a slow link.
 	connCount int
 	// stallTimer ends an attempt in which no part arrives. A timeout for each part would count its wait behind all the others.
-	stallTimer *time.Timer
+	stallTimer *runTimer
 }
 
 // tryCheckpoint copies the peer's files if reply calls for it, and then returns acceptor.ErrCheckpointCopied.
@@ -151,8 +151,7 @@ func (c *checkpointCopy) copyFiles(ctx context.Context) (listing checkpointListi
 		}
 	}
 	close(names)
-	c.stallTimer = time.AfterFunc(c.getStallTimeout(), func() { closeConns(errCheckpointStalled) })
-	defer c.stallTimer.Stop()
+	c.stallTimer = startRunTimer(ctx, c.getStallTimeout(), func() { closeConns(errCheckpointStalled) })
 	workers, workerContext := errgroup.WithContext(ctx)
 	for range min(c.connCount, len(names)) {
 		connect := sync.OnceValues(func() (*transport.Conn, error) { return c.endpoint.Connect(workerContext, c.link.Peer(), nil) })
@@ -231,7 +230,7 @@ func (c *checkpointCopy) fetchParts(ctx context.Context, conn *transport.Conn, l
 			if err != nil {
 				return err
 			}
-			c.stallTimer.Reset(c.getStallTimeout())
+			c.stallTimer.restart()
 			select {
 			case <-mayWrite:
 				defer close(written)

@@ -24,7 +24,7 @@ type peerLease struct {
 func (l *peerLease) tryAcquire(ctx context.Context, conn *transport.Conn) bool {
 	holder := l.holder.Load()
 	if holder != nil && holder != conn {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := withRunTimeout(ctx, probeTimeout)
 		defer cancel()
 		if _, err := holder.Call(ctx, protocol.KindProbe, nil); err == nil {
 			return false

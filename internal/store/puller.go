@@ -17,8 +17,11 @@ import (
 
 const (
 	// pullInterval is how long a recovered node can lack a value that it missed.
-	pullInterval           = 500 * time.Millisecond
-	recoveringPullInterval = 10 * time.Millisecond
+	pullInterval = 500 * time.Millisecond
+	// A recovering node pulls again after 1/pullsPerWait of the time that its collection has waited, within these limits.
+	minRecoveringPullInterval = 10 * time.Millisecond
+	maxRecoveringPullInterval = 100 * time.Millisecond
+	pullsPerWait              = 16
 	// peerCallTimeout allows for a full reply on a slow link. The heartbeat detects a silent peer sooner.
 	peerCallTimeout = time.Minute
 	// bulkFetchKeyCount is the size of a fetch for which a node uses one peer at a time.
@@ -48,10 +51,13 @@ func (s *Server) getPullDelay() time.Duration {
 
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
+	var outdated <-chan struct{}
+	var collectionStartedAt time.Time
 	for ctx.Err() == nil {
-		var outdated <-chan struct{}
-		if request := p.server.acceptor.NewPullRequest(p.peerName); request != nil {
-			outdated = request.Outdated()
+		if request := p.server.acceptor.NewPullRequest(p.peerName); request == nil {
+			outdated = nil
+		} else if request.Outdated() != outdated {
+			outdated, collectionStartedAt = request.Outdated(), time.Now()
 		}
 		conn := p.link.Conn()
 		var err error
@@ -79,7 +85,7 @@ func (p *puller) run(ctx context.Context) {
 		p.server.peers.getPeer(p.peerName).servesDuplicate.Store(isRefused)
 		interval := p.server.getPullDelay()
 		if p.server.acceptor.IsRecovering() && !isRefused && !errors.Is(err, acceptor.ErrForeignHistory) {
-			interval = recoveringPullInterval
+			interval = min(max(time.Since(collectionStartedAt)/pullsPerWait, minRecoveringPullInterval), maxRecoveringPullInterval)
 		}
 		select {
 		case <-time.After(interval):

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"tolvera.example/oncopool/internal/store/collection"
@@ -23,6 +24,6 @@ func (s *Server) startSilentPeerTimeout() {
 	}
 	previous := s.latestWait.Swap(&wait)
 	if previous == nil || *previous != wait {
-		time.AfterFunc(silentPeerTimeouts[wait.Basis], func() { s.acceptor.EndWait(wait) })
+		startRunTimer(context.Background(), silentPeerTimeouts[wait.Basis], func() { s.acceptor.EndWait(wait) })
 	}
 }

@@ -89,7 +89,7 @@ func (g *resumeGuard) guardClient(ctx context.Context, conn *transport.Conn, han
 // probeQuorum reports whether the node and the peers that reply form a quorum. Fewer
 // would not do: a connection survives between two nodes that resume from one group snapshot.
 func (g *resumeGuard) probeQuorum(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := withRunTimeout(ctx, probeTimeout)
 	defer cancel()
 	members := g.acceptor.GetMembership().Members
 	results, pendingCount := make(chan error, len(members)), 0

@@ -31,7 +31,7 @@ import (
 func TestConformance(t *testing.T) {
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			kvtest.Run(t, func(t *testing.T) func() kv.Client { return startCluster(t, nodeCount).newClient })
+			kvtest.Run(t, func(t *testing.T) func() kv.Client { return startClusterOnRealDisks(t, nodeCount).newClient })
 		})
 	}
 }
@@ -229,7 +229,7 @@ func TestPausedNodeGetsMissedValue(t *testing.T) {
 }
 
 func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startClusterOnRealDisks(t, 3)
 	value := kv.Value{Body: []byte("body")}
 	for index := range 10_000 {
 		value.Chunks = append(value.Chunks, fmt.Append(nil, index))
@@ -247,7 +247,7 @@ func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
 }
 
 func TestReplacedNodeCopiesFetchesThatAreCutOff(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startClusterOnRealDisks(t, 3)
 	c.wipe(c.nodes[0])
 	value := kv.Value{Body: []byte("body")}
 	// The first 4,096 chunks exceed the size of one reply, and further fetches are in flight behind them.

@@ -17,7 +17,7 @@ const summaryRetryInterval = time.Second
 func (p *puller) collectSummaries(ctx context.Context) {
 	node, lastFailure := p.server.acceptor, ""
 	for !node.IsRecovered() {
-		interval := recoveringPullInterval
+		interval := minRecoveringPullInterval
 		if conn, request := p.link.Conn(), node.NewSummaryRequest(p.peerName); conn != nil && request != nil {
 			err := acceptor.CatchCorruption(func() error { return p.copySummary(ctx, conn, request) })
 			if err != nil && ctx.Err() == nil && !errors.Is(err, acceptor.ErrPageOutdated) {

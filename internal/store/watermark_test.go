@@ -89,8 +89,8 @@ func TestWatcherReportsRollbackOfStoreAndCoordinators(t *testing.T) {
 	c, path := newCluster(t, 3), filepath.Join(t.TempDir(), "watermark.json")
 	c.hasWritePermissions = true
 	c.create()
-	readWitnessVersion := func() (version uint64) {
-		client, ctx := c.newClient(), c.newContext(testTimeout)
+	readWitnessVersion := func(client kv.Client) (version uint64) {
+		ctx := c.newContext(testTimeout)
 		for _, key := range require.Value(client.ListRegisters(ctx, "quota//witness/")) {
 			version = require.Value(client.ReadRegister(ctx, key)).Version
 		}
@@ -102,12 +102,19 @@ func TestWatcherReportsRollbackOfStoreAndCoordinators(t *testing.T) {
 		var watching sync.WaitGroup
 		defer watching.Wait()
 		defer cancel()
-		firstVersion := readWitnessVersion()
+		// The reader ends before the rollback, so only the watcher can report that.
+		reader := storeclient.New(ctx, c.newEndpoint(transport.RoleCoordinator, "reader"), c.peers)
+		firstVersion := readWitnessVersion(reader)
+		endpoint := c.newEndpoint(transport.RoleOperator, "operator")
 		watching.Go(func() {
-			storeclient.New(ctx, c.newEndpoint(transport.RoleOperator, "operator"), c.peers).WatchForRollback(ctx, path, slog.Default())
+			for ctx.Err() == nil {
+				clientContext, stopClient := context.WithCancel(ctx)
+				storeclient.New(clientContext, endpoint, c.peers).WatchForRollback(clientContext, path, slog.Default())
+				stopClient()
+			}
 		})
-		require.WaitUntil(t, testTimeout, "the witness is written", func() bool { return readWitnessVersion() >= firstVersion+3 })
-		return require.Value(c.newClient().SyncDirectory(ctx)).Registers[kv.RestoreKey].Version
+		require.WaitUntil(t, testTimeout, "the witness is written", func() bool { return readWitnessVersion(reader) >= firstVersion+3 })
+		return require.Value(storeclient.New(ctx, endpoint, c.peers).SyncDirectory(ctx)).Registers[kv.RestoreKey].Version
 	}
 	watchUntilWritten()
 	rollBack := c.snapshotDisks(c.nodes...)
