@@ -26,10 +26,14 @@ type Progress struct {
 
 // survey summarizes the sites of a query that have not replied.
 type survey struct {
+	// isExpired is set if surveyedAt is not before the deadline.
+	surveyedAt time.Duration
+	isExpired  bool
 	// firstRoundEndsAt is in the future while a site is awaited whether or not it matters.
 	firstRoundEndsAt time.Duration
-	// firstRoundCount counts the sites that are awaited until then.
-	firstRoundCount int
+	// firstRoundCount counts the sites that are awaited until then. With mayOmitStragglers, a decision could end the first round early.
+	firstRoundCount   int
+	mayOmitStragglers bool
 	// unresolvedCount counts the sites that are not offline, and failedCount those of them in the state siteFailed.
 	unresolvedCount, failedCount int
 	// hasBacklog is set if a site lacks a status although its relay responds.
@@ -58,22 +62,16 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if state := q.routes.roster.DefinitionState; !state.Allows(q.Definition.Key) {
 		return Progress{Err: fmt.Errorf("the profile was read before the network switched to definition %s", state.Active.FormatHex())}
 	}
-	if overdueAt := q.getOverdueTime(); now < overdueAt && !q.hasOnlyStragglers(now) {
-		return Progress{WakeAt: min(overdueAt, max(q.startedAt+MinFirstRound, now+gather.RetransmissionGrace))}
-	}
-	if q.isReceivingBacklog(now) {
+	var progress Progress
+	if q.frozenSurvey != nil {
+		progress = m.unfreezeQuery(q, now)
+	} else if surveyAt := q.getSurveyTime(now); surveyAt > now {
+		return Progress{WakeAt: surveyAt}
+	} else if progress = m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now); progress.NeedsDecision && q.isReceivingBacklog(now) {
+		q.frozenSurvey = nil // Only the survey has shown how many replies are outstanding.
 		return Progress{WakeAt: min(q.nextReplyDueAt, q.getDeadline())}
 	}
-	if q.isSurveyPremature(now) {
-		return Progress{WakeAt: min(q.nextSurveyAt, q.getDeadline())}
-	}
-	m.mergeReplies(q)
-	if len(q.unconfirmed) > 0 {
-		return Progress{NeedsRoster: true}
-	}
-	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
-	q.isDecisionPrepared = progress.NeedsDecision
-	if progress.NeedsDecision {
+	if progress.NeedsDecision || progress.NeedsRoster {
 		return progress
 	}
 	if progress.WakeAt == 0 {
@@ -87,9 +85,23 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	return progress
 }
 
-// surveySites gives the gather the reason of each site that has not replied.
-func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
+// getSurveyTime returns now, or until when a survey would be useless without a further response.
+func (q *Query) getSurveyTime(now time.Duration) time.Duration {
+	switch overdueAt := q.getOverdueTime(); {
+	case now < overdueAt && !q.hasOnlyStragglers(now):
+		return min(overdueAt, max(q.startedAt+MinFirstRound, now+gather.RetransmissionGrace))
+	case q.isReceivingBacklog(now):
+		return min(q.nextReplyDueAt, q.getDeadline())
+	case q.isSurveyPremature(now):
+		return min(q.nextSurveyAt, q.getDeadline())
+	}
+	return now
+}
+
+// surveySites sets the reason of each site that has not replied.
+func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) *survey {
 	isExpired, entryState := now >= q.getDeadline(), m.getEntryState(now)
+	sites := &survey{surveyedAt: now, isExpired: isExpired, firstRoundEndsAt: q.getOverdueTime()}
 	isEverySiteShed := entryState == entryIsolated || isExpired && !m.areTimeoutsValid(q, storeReturnedAt)
 	var paths pathSummary
 	for index, site := range q.routes.streams {
@@ -135,6 +147,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 	}
 	// A load balancer retries only a prompt refusal at another coordinator.
 	sites.canChange = sites.canChange && !m.hasLostQuorum(now)
+	sites.mayOmitStragglers = !q.hasSecondRequests && gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) && q.hasOnlyStragglers(now)
 	q.expectedReplyCount = q.repliedCount + sites.unresolvedCount
 	q.surveyedCount, q.nextSurveyAt = sites.unresolvedCount, now+q.getSurveyInterval(sites.unresolvedCount)
 	return sites
@@ -147,15 +160,13 @@ func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt time.Duration) bool
 	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt
 }
 
-// setMissing touches the gather's large site entry only if the reason has changed.
 func (q *Query) setMissing(siteIndex int, reason evidence.Reason) {
 	if site := &q.sites[siteIndex]; site.reason != reason {
-		site.reason = reason
-		q.gather.SetMissing(siteIndex, reason)
+		site.reason, q.changedReasonIndexes, q.isDecided = reason, append(q.changedReasonIndexes, int32(siteIndex)), false
 	}
 }
 
-func (m *Machine) explainFailure(q *Query, sites survey, now time.Duration) error {
+func (m *Machine) explainFailure(q *Query, sites *survey, now time.Duration) error {
 	switch {
 	case m.isolationCause != nil:
 		return fmt.Errorf("sites are missing, and %w", m.isolationCause)

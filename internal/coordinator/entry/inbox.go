@@ -19,11 +19,10 @@ type inbox struct {
 	// nextReplyDueAt is one round and a grace after the last reply.
 	nextReplyDueAt time.Duration
 	tokens         evidence.TokenPair
-	// replies holds each site's first reply, and later ones that differ from it. The first mergedCount are decoded.
-	replies     []encodedReply
-	mergedCount int
-	// unconfirmed holds the packets whose evidence version is newer than the roster's.
-	unconfirmed []encodedReply
+	// replies holds each site's first reply, and later ones that differ from it.
+	replies []encodedReply
+	// isDecided is set by PrepareDecision, until a further reply, bound or reason.
+	isDecided bool
 	// Of the plannedCount first requests, busyCount had a response without spare credit.
 	plannedCount, busyCount int
 }
@@ -43,9 +42,9 @@ type siteInbox struct {
 	reason evidence.Reason
 }
 
-func (s *siteInbox) setBound(kind wire.ItemKind, data []byte) {
-	if bound, byteCount := binary.Uvarint(data); byteCount > 0 && s.boundKind != wire.ItemBound {
-		s.bound, s.boundKind = int32(min(bound, evidence.UnknownBound)), kind
+func (b *inbox) setBound(site *siteInbox, kind wire.ItemKind, data []byte) {
+	if bound, byteCount := binary.Uvarint(data); byteCount > 0 && site.boundKind != wire.ItemBound {
+		site.bound, site.boundKind, b.isDecided = int32(min(bound, evidence.UnknownBound)), kind, false
 	}
 }
 
@@ -58,8 +57,9 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	if response.RequestIndex >= uint64(len(q.requests)) || q.requests[response.RequestIndex].relay != source || q.requests[response.RequestIndex].sentAt == 0 {
 		return fmt.Errorf("%s responded to request %d, which it was not sent", source.Name, response.RequestIndex)
 	}
-	q.recordArrival(response, now)
 	sent := &q.requests[response.RequestIndex]
+	arrived := arrival{*response, now, sent.scatterID == 0}
+	arrived.Items = bytes.Clone(response.Items)
 	if sent.scatterID == 0 && sent.slot != wire.SlotSingleUse {
 		m.recordFirstResponse(q, sent, response, now)
 		m.updateShare(len(q.sites), now)
@@ -70,24 +70,34 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	} else if response.ScatterID == 0 {
 		sent.isDeclined = true
 	}
+	if q.frozenSurvey != nil {
+		q.deferred = append(q.deferred, arrived)
+		return nil
+	}
+	return q.addItems(&arrived)
+}
+
+func (q *Query) addItems(arrived *arrival) error {
+	response, now, sent := &arrived.Response, arrived.arrivedAt, &q.requests[arrived.RequestIndex]
+	q.recordArrival(arrived)
 	if q.replies == nil {
 		q.replies = make([]encodedReply, 0, len(q.sites))
 	}
 	previousCount, firstReplyIndex := q.repliedCount, len(q.replies)
-	err := wire.VisitItems(bytes.Clone(response.Items), len(sent.targets)+len(sent.boundTargets), func(position int, kind wire.ItemKind, data []byte) {
+	err := wire.VisitItems(response.Items, len(sent.targets)+len(sent.boundTargets), func(position int, kind wire.ItemKind, data []byte) {
 		if position < len(sent.targets) {
 			q.addItem(sent, int(response.RequestIndex), position, kind, data)
 		} else if kind == wire.ItemBound || kind == wire.ItemCoarseBound {
-			q.sites[sent.boundIndexes[position-len(sent.targets)]].setBound(kind, data)
+			q.setBound(&q.sites[sent.boundIndexes[position-len(sent.targets)]], kind, data)
 		}
 	})
 	if q.trace != nil {
 		q.traceResponse(response, firstReplyIndex, now)
 	}
 	if q.repliedCount > previousCount {
-		q.nextReplyDueAt = now + source.roundInterval + gather.RetransmissionGrace
+		q.nextReplyDueAt = now + response.RoundInterval + gather.RetransmissionGrace
 	}
-	if (q.unreportedCount == 0 || q.gather != nil || q.hasOnlyStragglers(now)) && !q.isReceivingBacklog(now) {
+	if (q.unreportedCount == 0 || q.nextSurveyAt != 0 || q.hasOnlyStragglers(now)) && !q.isReceivingBacklog(now) {
 		q.Notify()
 	}
 	return err
@@ -122,12 +132,12 @@ func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.Ite
 		token, _ := wire.SplitToken(data)
 		b.tokens.Add(siteIndex, token)
 	case wire.ItemBound, wire.ItemCoarseBound:
-		site.setBound(kind, data)
+		b.setBound(site, kind, data)
 	case wire.ItemReply:
 		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
 			return
 		}
-		b.replies = append(b.replies, encodedReply{siteIndex, data})
+		b.replies, b.isDecided = append(b.replies, encodedReply{siteIndex, data}), false
 		if site.replyNumber == 0 {
 			site.replyNumber = int32(len(b.replies))
 			b.repliedCount++
@@ -148,41 +158,4 @@ func (b *inbox) markReported(site *siteInbox) {
 		site.isReported = true
 		b.unreportedCount--
 	}
-}
-
-// mergeReplies decodes the replies that arrived since the last call.
-func (m *Machine) mergeReplies(q *Query) {
-	if q.gather == nil {
-		m.startGather(q)
-	}
-	for ; q.mergedCount < len(q.replies); q.mergedCount++ {
-		m.mergeReply(q, q.replies[q.mergedCount], false)
-	}
-}
-
-// mergeReply accepts only a registered evidence version. isRosterNewer says whether q.confirmed was read after the reply arrived.
-func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool) {
-	site := q.routes.roster.Sites[encoded.siteIndex]
-	reply, err := q.gather.ParseReply(encoded.siteIndex, encoded.data)
-	// An unreadable registration has no version to compare with.
-	if err == nil && reply.Packet.EvidenceVersion > site.EvidenceVersion && site.EvidenceVersion != 0 {
-		version := reply.Packet.EvidenceVersion
-		if !isRosterNewer {
-			q.unconfirmed = append(q.unconfirmed, encoded)
-			q.gather.MergeInvalid(encoded.siteIndex)
-			return
-		}
-		if registered := q.confirmed.FindSite(site.Name).EvidenceVersion; version > registered {
-			err = fmt.Errorf("evidence version %d is above the registered version %d", version, registered)
-		}
-	}
-	if err == nil {
-		err = q.acceptWithheld(encoded.siteIndex, reply)
-	}
-	if err != nil {
-		m.OnInvalidReply(site.Name, err)
-		q.gather.MergeInvalid(encoded.siteIndex)
-		return
-	}
-	q.gather.Merge(encoded.siteIndex, reply)
 }

@@ -16,7 +16,7 @@ import (
 type Settings struct {
 	// Definition is that of the coordinator's files. Each query names the one that it uses.
 	Definition wire.DefinitionID
-	// OnInvalidReply reports a reply that was excluded.
+	// OnInvalidReply reports a reply that was excluded. Query.PrepareDecision calls it.
 	OnInvalidReply func(siteName string, cause error)
 }
 
@@ -46,7 +46,7 @@ type Machine struct {
 	// rerouteBudget limits the requests to further relays without spare credit.
 	rerouteBudget flow.RetryBudget
 	message       wire.MessageBuffer
-	packets       gather.PacketCache
+	decoder       decoder
 }
 
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.
@@ -132,7 +132,7 @@ func (r *RelayConn) getSilenceTimeout() time.Duration {
 
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
 func NewMachine(settings Settings, peers []Peer) *Machine {
-	m := &Machine{Settings: settings, queries: map[uint64]*Query{}}
+	m := &Machine{Settings: settings, queries: map[uint64]*Query{}, decoder: decoder{onInvalidReply: settings.OnInvalidReply}}
 	m.sitesByName = map[string]*siteTracker{}
 	m.SetPeers(peers)
 	m.SetEntryCount(m.peerCount)

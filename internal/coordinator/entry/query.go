@@ -17,7 +17,7 @@ import (
 //  1. Admit, and waits until IsAdmitted;
 //  2. Start, and meanwhile reads the current roster from the store;
 //  3. ConfirmRoster;
-//  4. Advance, until the Progress has a result;
+//  4. Advance, and what its Progress asks for, until that has a result;
 //  5. NewRecord, and saves the record;
 //  6. Finish, also after leaving out any of steps 2 to 5.
 type Query struct {
@@ -34,6 +34,7 @@ type Query struct {
 	hasCredit, isClosed     bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
+	decoder   *decoder
 	trace     *queryTrace
 	phaseTimer
 	scatter
@@ -49,19 +50,15 @@ type scatter struct {
 	requests   []request
 	extraPaths [][]path
 	inbox
+	decider
 	lateResponses []lateResponse
 	scatterTrace
 
 	startedAt time.Duration
-	// gather is nil until the first round may be over, so that
-	// the replies are decoded, pooled and rendered while they are in the processor's cache.
-	gather *gather.Gather
 	// isWaiting is set once the closing rule has found that the query needs a late site.
 	isWaiting bool
 	// hasSecondRequests is set once a site has been asked again for a packet that it withheld.
 	hasSecondRequests bool
-	// isDecisionPrepared is set if the last survey led to Progress.NeedsDecision. The next one decides by itself, if it must.
-	isDecisionPrepared bool
 	// expectedReplyCount is the number of sites that were not offline at the last survey.
 	expectedReplyCount int
 	// surveyedCount of those had not replied, which makes the next survey due at nextSurveyAt.
@@ -110,9 +107,6 @@ func (q *Query) hasTimeForLateSites() bool {
 	return gather.GetDeadline(q.Timeout) >= max(gather.MinSiteTimeout, q.MinGatherTime)
 }
 
-// PrepareDecision computes what the next Advance needs unless a further reply arrives. It may run beside the machine's calls.
-func (q *Query) PrepareDecision() { q.gather.PrepareDecision() }
-
 // NewRecord renders the answer of a closed query. It does not use the machine, so it may run beside its calls.
 func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewRecord(closedBy) }
 
@@ -126,7 +120,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
 		body:  q.encodeBody(planned.adjustDemand(q.Demand, now)),
 	}
-	m.queries[q.id] = q
+	m.queries[q.id], q.decoder = q, &m.decoder
 	for index, plan := range planned.plans {
 		q.requests[index].plan = plan
 		if m.shouldSendPlan(planned, plan, now) {
@@ -155,7 +149,7 @@ func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Durat
 		q.gather.DuplicatesBySite = q.routes.roster.AddDuplicates(q.gather.DuplicatesBySite, current)
 	}
 	for _, held := range q.unconfirmed {
-		m.mergeReply(q, held, true)
+		q.mergeReply(held, true)
 	}
 	q.unconfirmed = nil
 }
@@ -190,24 +184,4 @@ func (m *Machine) sendGather(sent *plan, request *wire.Gather, now time.Duration
 	}
 	request.Slot, request.Slack = sent.slot, m.assignSlack(sent)
 	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), request))
-}
-
-func (m *Machine) startGather(q *Query) {
-	sites := q.routes.roster
-	q.gather = m.packets.NewGather(&answer.Inputs{
-		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), RequestDigest: q.RequestDigest, CreatedAt: q.CreatedAt,
-		Profile: q.Profile, Therapies: q.Definition.ListAssessedRows(q.Profile), Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
-		IsSingleStratum: q.Definition.Vocabulary.IsSingleStratum(q.Profile), PatientBlock: q.Definition.Vocabulary.FindPatientBlock(q.Profile),
-		MethodVersion: q.MethodVersion, NetworkPatientBound: sites.PatientBound,
-	}, q.getBound)
-	q.gather.DuplicatesBySite, q.gather.AreExactCopies = sites.DuplicatesBySite, sites.AreExactCopies
-}
-
-// getBound returns the lowest bound of a site that the query knows.
-func (q *Query) getBound(siteIndex int) int32 {
-	site, received := q.routes.roster.Sites[siteIndex], &q.sites[siteIndex]
-	if received.boundKind == wire.ItemNone {
-		return site.GetMaxBound()
-	}
-	return site.AdjustBound(received.bound)
 }

@@ -25,5 +25,5 @@ func (q *Query) getSurveyInterval(unresolvedCount int) time.Duration {
 
 // isSurveyPremature reports whether the last survey is recent, and over half of its sites are still outstanding.
 func (q *Query) isSurveyPremature(now time.Duration) bool {
-	return now < min(q.nextSurveyAt, q.getDeadline()) && !q.isDecisionPrepared && 2*(q.expectedReplyCount-q.repliedCount) > q.surveyedCount
+	return now < min(q.nextSurveyAt, q.getDeadline()) && 2*(q.expectedReplyCount-q.repliedCount) > q.surveyedCount
 }

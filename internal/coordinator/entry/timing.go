@@ -46,10 +46,10 @@ type lateResponse struct {
 	arrivedAt, elapsed time.Duration
 }
 
-// recordArrival must precede every other use of response.
-func (q *Query) recordArrival(response *wire.Response, now time.Duration) {
-	if index := int(response.RequestIndex); now-q.startedAt >= timing.LateResponse && response.ScatterID != 0 {
-		q.lateResponses = append(q.lateResponses, lateResponse{index, len(q.replies), q.requests[index].scatterID == 0, now, response.Elapsed})
+// recordArrival must precede the items of the response.
+func (q *Query) recordArrival(arrived *arrival) {
+	if arrived.arrivedAt-q.startedAt >= timing.LateResponse && arrived.ScatterID != 0 {
+		q.lateResponses = append(q.lateResponses, lateResponse{int(arrived.RequestIndex), len(q.replies), arrived.isFirst, arrived.arrivedAt, arrived.Elapsed})
 	}
 }
 

@@ -31,20 +31,6 @@ func (q *Query) hasOnlyStragglers(now time.Duration) bool {
 	return true
 }
 
-// mayOmitStragglers reports whether a decision could end the first round early.
-func (q *Query) mayOmitStragglers(sites *survey, now time.Duration) bool {
-	return !q.hasSecondRequests && gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) && q.hasOnlyStragglers(now)
-}
-
-// closeWithoutStragglers returns the closed_by of an answer that need not wait for the end of the first round, or "".
-func (q *Query) closeWithoutStragglers() string {
-	decision, closedBy := q.gather.TryClose(false)
-	if !q.gather.CanOmitStragglers(decision, closedBy) {
-		return ""
-	}
-	return closedBy
-}
-
 // getOverdueTime returns when the planned relays should have reported the sites that still lack a status.
 func (q *Query) getOverdueTime() (overdueAt time.Duration) {
 	for index := range q.routes.plans {
@@ -64,23 +50,22 @@ func (q *Query) isReceivingBacklog(now time.Duration) bool {
 	return now < min(q.nextReplyDueAt, q.getDeadline()) && 32*(q.expectedReplyCount-q.repliedCount) > len(q.sites) && (q.isWaiting || q.unreportedCount > 0)
 }
 
-func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
+// tryClose judges q as of the survey of sites, which precedes now by the time of a decision.
+func (m *Machine) tryClose(q *Query, sites *survey, now time.Duration) Progress {
 	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
-	firstRoundEndsAt := max(sites.firstRoundEndsAt, q.getOverdueTime())
-	isFirstRound := now < min(firstRoundEndsAt, deadline)
-	if isFirstRound && !q.mayOmitStragglers(&sites, now) {
-		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}
-	}
-	if !q.isDecisionPrepared && q.gather.IsDecisionOutdated() {
+	isFirstRound := !sites.isExpired && sites.surveyedAt < sites.firstRoundEndsAt
+	switch {
+	case isFirstRound && !sites.mayOmitStragglers:
+		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
+	case !q.isDecided || q.verdict.isExpired != sites.isExpired:
+		q.frozenSurvey = sites
 		return Progress{NeedsDecision: true}
+	case isFirstRound && q.verdict.canOmitStragglers:
+		return Progress{ClosedBy: q.verdict.closedBy}
+	case isFirstRound:
+		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
 	}
-	if isFirstRound {
-		if closedBy := q.closeWithoutStragglers(); closedBy != "" {
-			return Progress{ClosedBy: closedBy}
-		}
-		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}
-	}
-	decision, closedBy := q.gather.TryClose(now >= deadline)
+	decision, closedBy := q.verdict.decision, q.verdict.closedBy
 	// The replies of a few sites say little about what the query needs, but a second request must leave them the time to reply.
 	if (decision != nil || now >= q.startedAt+(deadline-q.startedAt)/8) && m.reviseWithheld(q, now) {
 		return Progress{WakeAt: now}
@@ -93,9 +78,9 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 	switch statusDeadline := deadline + sites.getStatusGrace(q.Timeout); {
 	case closedBy != "" && !decision.ShedCouldChangeResult && !lacksBound:
 		return Progress{ClosedBy: closedBy}
-	case now >= deadline && now < statusDeadline:
+	case sites.isExpired && sites.surveyedAt < statusDeadline:
 		return Progress{WakeAt: min(statusDeadline, nextCheckAt)}
-	case now >= deadline || !sites.canChange && !lacksBound:
+	case sites.isExpired || !sites.canChange && !lacksBound:
 		return Progress{Err: m.explainFailure(q, sites, now)}
 	}
 	// A query that only waits for a few late sites is no load, and a failed site has no queue.

@@ -75,7 +75,7 @@ func (m *Machine) reviseWithheld(q *Query, now time.Duration) (isChanged bool) {
 		q.secondRequestAt = now
 	}
 	demand.Sections = q.Demand.Sections
-	q.hasSecondRequests, q.repeatedBody = true, q.encodeBody(demand)
+	q.hasSecondRequests, q.repeatedBody, q.isDecided = true, q.encodeBody(demand), false
 	var plans []*plan
 	for _, index := range slices.Sorted(slices.Values(requestIndexes)) {
 		received, site := &q.sites[index], q.routes.roster.Sites[index]

@@ -3,6 +3,7 @@ package gather
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -22,8 +23,9 @@ const (
 
 // PacketCache holds the decoded and rendered packets of the profiles that are asked most. It is used only for a reply
 // with exactly the bytes that were decoded before, so it cannot change an answer. See journal/answer-cpu.md.
-// The zero value is empty. Neither the cache nor its gathers' ParseReply is safe for concurrent use.
+// The zero value is empty. It is safe for concurrent use.
 type PacketCache struct {
+	mutex    sync.Mutex
 	profiles *simplelru.LRU[uint64, *cachedProfile]
 }
 
@@ -31,10 +33,10 @@ type cachedProfile struct {
 	useCount int
 	rules    answer.RuleCache
 	// packets is nil, or holds the latest packet at each site index.
-	packets []cachedPacket
+	packets []atomic.Pointer[cachedPacket]
 }
 
-// cachedPacket is replaced as a whole, because records share what its slices refer to.
+// cachedPacket is immutable, because records share what its slices refer to.
 type cachedPacket struct {
 	data  []byte
 	reply evidence.Reply
@@ -44,6 +46,8 @@ type cachedPacket struct {
 type workspace struct {
 	sites  []evidence.SiteResult
 	parser evidence.ReplyParser
+	// cachedReply is the last result of ParseReply, if that came from the cache.
+	cachedReply evidence.Reply
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -55,18 +59,20 @@ func (c *PacketCache) NewGather(inputs *answer.Inputs, lookUpBound func(siteInde
 	memory.parser.Reset(len(inputs.Sites), len(inputs.Therapies))
 	inputs.Sites = memory.sites
 	g := New(inputs, lookUpBound)
-	cached := c.useProfile(inputs)
-	g.memory, g.cachedPackets, g.fits.Rules = memory, cached.packets, &cached.rules
+	g.memory = memory
+	g.cachedPackets, g.fits.Rules = c.useProfile(inputs)
 	return g
 }
 
-// useProfile counts a query of the profile of inputs, and returns its entry.
-func (c *PacketCache) useProfile(inputs *answer.Inputs) *cachedProfile {
+// useProfile counts a query of the profile of inputs, and returns what the cache has of it.
+func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cachedPacket], *answer.RuleCache) {
+	key := xxhash.Sum64String(inputs.Profile.Key())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.profiles == nil {
 		c.profiles, _ = simplelru.NewLRU[uint64, *cachedProfile](1, nil) // fails only for a size below 1
 	}
 	c.profiles.Resize(1 + maxCachedCountPairs/max(len(inputs.Sites)*len(inputs.Therapies), 400))
-	key := xxhash.Sum64String(inputs.Profile.Key())
 	cached, isTracked := c.profiles.Get(key)
 	if !isTracked {
 		cached = &cachedProfile{}
@@ -74,9 +80,9 @@ func (c *PacketCache) useProfile(inputs *answer.Inputs) *cachedProfile {
 	}
 	cached.useCount++
 	if cached.useCount >= minCachedUseCount && len(cached.packets) != len(inputs.Sites) {
-		cached.packets = make([]cachedPacket, len(inputs.Sites))
+		cached.packets = make([]atomic.Pointer[cachedPacket], len(inputs.Sites))
 	}
-	return cached
+	return cached.packets, &cached.rules
 }
 
 // ParseReply decodes and validates the reply of a site for Merge, in a gather from NewGather.
@@ -86,18 +92,20 @@ func (g *Gather) ParseReply(siteIndex int, data []byte) (*evidence.Reply, error)
 	if g.cachedPackets == nil || len(data) == 0 || evidence.PeekState(data) != evidence.Included {
 		return g.memory.parser.Parse(data, therapyCount)
 	}
-	cached := &g.cachedPackets[siteIndex]
-	if !bytes.Equal(cached.data, data) || len(cached.reply.Packet.Responders) != therapyCount {
+	cached := g.cachedPackets[siteIndex].Load()
+	if cached == nil || !bytes.Equal(cached.data, data) || len(cached.reply.Packet.Responders) != therapyCount {
 		data = bytes.Clone(data) // the original would retain its whole message
 		var parser evidence.ReplyParser
 		reply, err := parser.Parse(data, therapyCount)
 		if err != nil {
 			return nil, err
 		}
-		*cached = cachedPacket{data, *reply}
+		cached = &cachedPacket{data, *reply}
 		document.PrerenderPacket(&cached.reply.Packet)
+		g.cachedPackets[siteIndex].Store(cached)
 	}
-	return &cached.reply, nil
+	g.memory.cachedReply = cached.reply // The caller may modify the result.
+	return &g.memory.cachedReply, nil
 }
 
 // releaseMemory ends the use of the gather.

@@ -5,6 +5,7 @@ package gather
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -57,7 +58,7 @@ type Gather struct {
 	// memory is nil unless NewGather started the gather.
 	memory *workspace
 	// cachedPackets is nil unless a PacketCache holds the profile.
-	cachedPackets []cachedPacket
+	cachedPackets []atomic.Pointer[cachedPacket]
 }
 
 // New starts a gather in which every site of inputs is pending. It fills in inputs.Sites, which
@@ -179,15 +180,6 @@ func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
 	}
 	return nil
 }
-
-// IsDecisionOutdated reports whether TryClose would have to decide again.
-func (g *Gather) IsDecisionOutdated() bool {
-	g.updateBounds()
-	return g.decision == nil
-}
-
-// PrepareDecision does that work of TryClose in advance. It neither looks up a bound nor uses the PacketCache's packets.
-func (g *Gather) PrepareDecision() { g.updateDecision(false) }
 
 // GetDecidedInputs returns the inputs of the decision that TryClose has just returned. They have the duplicates and the derived refusals.
 func (g *Gather) GetDecidedInputs() *answer.Inputs { return g.decided }
