@@ -46,6 +46,8 @@ type survey struct {
 	shedSite string
 }
 
+func (s *survey) isFirstRound() bool { return !s.isExpired && s.surveyedAt < s.firstRoundEndsAt }
+
 // getStatusGrace returns how long after its deadline a query with timeout awaits a verdict on its shed sites.
 // The save keeps at least half of its quarter of the timeout.
 func (s *survey) getStatusGrace(timeout time.Duration) time.Duration {
@@ -62,7 +64,12 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if state := q.routes.roster.DefinitionState; !state.Allows(q.Definition.Key) {
 		return Progress{Err: fmt.Errorf("the profile was read before the network switched to definition %s", state.Active.FormatHex())}
 	}
-	var progress Progress
+	progress := m.stepQuery(q, storeReturnedAt, now)
+	q.wakeAt = progress.WakeAt
+	return progress
+}
+
+func (m *Machine) stepQuery(q *Query, storeReturnedAt, now time.Duration) (progress Progress) {
 	if q.frozenSurvey != nil {
 		progress = m.unfreezeQuery(q, now)
 	} else if surveyAt := q.getSurveyTime(now); surveyAt > now {
@@ -98,10 +105,20 @@ func (q *Query) getSurveyTime(now time.Duration) time.Duration {
 	return now
 }
 
+// notifyIfDue follows a response. It wakes the owner only if Advance could then survey q before the owner's timer.
+func (q *Query) notifyIfDue(now time.Duration) {
+	switch {
+	case q.isReceivingBacklog(now), q.isSurveyPremature(now) && q.wakeAt != 0 && q.wakeAt <= q.nextSurveyAt:
+	case q.unreportedCount == 0 || q.isOverdue || q.hasOnlyStragglers(now):
+		q.Notify()
+	}
+}
+
 // surveySites sets the reason of each site that has not replied.
 func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) *survey {
 	isExpired, entryState := now >= q.getDeadline(), m.getEntryState(now)
 	sites := &survey{surveyedAt: now, isExpired: isExpired, firstRoundEndsAt: q.getOverdueTime()}
+	q.isOverdue = now >= sites.firstRoundEndsAt
 	isEverySiteShed := entryState == entryIsolated || isExpired && !m.areTimeoutsValid(q, storeReturnedAt)
 	var paths pathSummary
 	for index, site := range q.routes.streams {

@@ -40,6 +40,13 @@ type verdict struct {
 	closedBy string
 	// isExpired is the argument of TryClose. canOmitStragglers is the result of gather.Gather.CanOmitStragglers.
 	isExpired, canOmitStragglers bool
+	// isSkipped is set if TryClose was not called, because the first round could not have ended with any decision.
+	isSkipped bool
+}
+
+// appliesTo reports whether the verdict answers what tryClose asks after the survey of sites.
+func (v *verdict) appliesTo(sites *survey) bool {
+	return v.isExpired == sites.isExpired && (!v.isSkipped || sites.isFirstRound())
 }
 
 // arrival is a response, with its own copy of the items.
@@ -73,8 +80,11 @@ func (q *Query) PrepareDecision() {
 	if len(q.unconfirmed) > 0 {
 		return
 	}
-	decision, closedBy := q.gather.TryClose(q.frozenSurvey.isExpired)
-	q.verdict, q.isDecided = verdict{decision, closedBy, q.frozenSurvey.isExpired, q.gather.CanOmitStragglers(decision, closedBy)}, true
+	q.verdict, q.isDecided = verdict{isExpired: q.frozenSurvey.isExpired, isSkipped: q.frozenSurvey.isFirstRound() && q.gather.NeedsStragglers()}, true
+	if v := &q.verdict; !v.isSkipped {
+		v.decision, v.closedBy = q.gather.TryClose(v.isExpired)
+		v.canOmitStragglers = q.gather.CanOmitStragglers(v.decision, v.closedBy)
+	}
 }
 
 // unfreezeQuery applies the closing rule to the frozen survey, and then adds the deferred responses.

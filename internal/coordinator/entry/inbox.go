@@ -97,9 +97,7 @@ func (q *Query) addItems(arrived *arrival) error {
 	if q.repliedCount > previousCount {
 		q.nextReplyDueAt = now + response.RoundInterval + gather.RetransmissionGrace
 	}
-	if (q.unreportedCount == 0 || q.nextSurveyAt != 0 || q.hasOnlyStragglers(now)) && !q.isReceivingBacklog(now) {
-		q.Notify()
-	}
+	q.notifyIfDue(now)
 	return err
 }
 

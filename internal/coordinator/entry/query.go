@@ -59,6 +59,12 @@ type scatter struct {
 	isWaiting bool
 	// hasSecondRequests is set once a site has been asked again for a packet that it withheld.
 	hasSecondRequests bool
+	// isOverdue is set if the planned relays should all have responded by the last survey.
+	isOverdue bool
+	// needsStragglers is set once a decision has failed to end the first round early.
+	needsStragglers bool
+	// wakeAt is that of the last Progress.
+	wakeAt time.Duration
 	// expectedReplyCount is the number of sites that were not offline at the last survey.
 	expectedReplyCount int
 	// surveyedCount of those had not replied, which makes the next survey due at nextSurveyAt.
@@ -78,6 +84,8 @@ type request struct {
 	// scatterID is 0 until the relay has accepted the request. isDeclined is set if it did not.
 	scatterID  uint64
 	isDeclined bool
+	// reportedCount is the length of a prefix of the plan whose sites all have a status.
+	reportedCount int32
 	// statuses is nil, or holds the last status of each site of the plan.
 	statuses []wire.ItemKind
 }

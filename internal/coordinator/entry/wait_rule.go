@@ -14,8 +14,9 @@ import (
 const MinFirstRound = 125 * time.Millisecond
 
 // hasOnlyStragglers reports whether the few sites without a status have a tight bound, and a relay that responds.
+// It is false once a decision has needed them.
 func (q *Query) hasOnlyStragglers(now time.Duration) bool {
-	if now < q.startedAt+gather.MinStragglerWait || !gather.AreFewStragglers(q.unreportedCount, len(q.sites)) {
+	if q.needsStragglers || now < q.startedAt+gather.MinStragglerWait || !gather.AreFewStragglers(q.unreportedCount, len(q.sites)) {
 		return false
 	}
 	hasResponded := func(p path) bool { return q.requests[p.planIndex].scatterID != 0 }
@@ -34,14 +35,22 @@ func (q *Query) hasOnlyStragglers(now time.Duration) bool {
 // getOverdueTime returns when the planned relays should have reported the sites that still lack a status.
 func (q *Query) getOverdueTime() (overdueAt time.Duration) {
 	for index := range q.routes.plans {
-		sent := &q.requests[index]
-		if dueAt := sent.sentAt + sent.relay.getTimeout(); q.unreportedCount > 0 && sent.sentAt != 0 && dueAt > overdueAt &&
-			slices.ContainsFunc(sent.siteIndexes, func(siteIndex int) bool { return !q.sites[siteIndex].isReported }) {
-			overdueAt = dueAt
+		if sent := &q.requests[index]; q.unreportedCount > 0 && sent.sentAt != 0 && q.hasUnreportedSite(sent) {
+			overdueAt = max(overdueAt, sent.sentAt+sent.relay.getTimeout())
 		}
 	}
 	// A request to another relay must leave its sites the time that a timeout requires.
 	return min(overdueAt, q.startedAt+(q.getDeadline()-q.startedAt)/8)
+}
+
+// hasUnreportedSite reports whether a site of sent lacks a status. It skips those that an earlier call has passed.
+func (q *Query) hasUnreportedSite(sent *request) bool {
+	for ; int(sent.reportedCount) < len(sent.siteIndexes); sent.reportedCount++ {
+		if !q.sites[sent.siteIndexes[sent.reportedCount]].isReported {
+			return true
+		}
+	}
+	return false
 }
 
 // isReceivingBacklog reports whether over 3% of the sites are outstanding and replies keep arriving. Closing then would
@@ -53,16 +62,18 @@ func (q *Query) isReceivingBacklog(now time.Duration) bool {
 // tryClose judges q as of the survey of sites, which precedes now by the time of a decision.
 func (m *Machine) tryClose(q *Query, sites *survey, now time.Duration) Progress {
 	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
-	isFirstRound := !sites.isExpired && sites.surveyedAt < sites.firstRoundEndsAt
+	isFirstRound := sites.isFirstRound()
 	switch {
 	case isFirstRound && !sites.mayOmitStragglers:
 		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
-	case !q.isDecided || q.verdict.isExpired != sites.isExpired:
+	case !q.isDecided || !q.verdict.appliesTo(sites):
 		q.frozenSurvey = sites
 		return Progress{NeedsDecision: true}
 	case isFirstRound && q.verdict.canOmitStragglers:
 		return Progress{ClosedBy: q.verdict.closedBy}
 	case isFirstRound:
+		// Each further packet would cost a fit, and the cause is mostly in the sites that cannot reply.
+		q.needsStragglers = !q.verdict.isSkipped
 		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
 	}
 	decision, closedBy := q.verdict.decision, q.verdict.closedBy

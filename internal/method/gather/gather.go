@@ -44,6 +44,8 @@ type Gather struct {
 	inputs       *answer.Inputs
 	lookUpBound  func(siteIndex int) int32
 	pendingCount int
+	// packetCount counts the sites with a packet, duplicates included.
+	packetCount int
 	// decision is the result of answer.Decide for decided, or nil if a site has changed since.
 	decision *answer.Decision
 	decided  *answer.Inputs
@@ -108,6 +110,10 @@ func (g *Gather) MergeInvalid(siteIndex int) {
 func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
 	if site.State == evidence.Included {
 		g.fits = answer.FitCache{Rules: g.fits.Rules}
+		g.packetCount--
+	}
+	if reply.State == evidence.Included {
+		g.packetCount++
 	}
 	site.Reply, g.decision = *reply, nil
 	g.setCanReply(site, reply.Reason == evidence.ReasonLate)

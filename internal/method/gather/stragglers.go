@@ -24,6 +24,11 @@ func AreFewStragglers(stragglerCount, siteCount int) bool {
 	return sitesPerStraggler*stragglerCount <= siteCount
 }
 
+// NeedsStragglers reports that CanOmitStragglers is false whatever the decision, at a small part of a decision's cost.
+func (g *Gather) NeedsStragglers() bool {
+	return g.packetCount < minStragglerPacketCount && g.updateBounds()
+}
+
 // CanOmitStragglers reports whether a result of TryClose is safe to save before the first round is over.
 func (g *Gather) CanOmitStragglers(decision *answer.Decision, closedBy string) bool {
 	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
