@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
@@ -16,8 +17,27 @@ import (
 // settledPollCount is the number of polls without a new site after which a starting network counts as complete.
 const settledPollCount = 8
 
-// An entry of a network with minBusySiteCount sites uses entryGCPercent, which trades memory for capacity. See journal/saturated-coordinators.md.
+// An entry of a network with minBusySiteCount sites uses up to entryGCPercent, which trades memory for capacity. See journal/saturated-coordinators.md.
 const entryGCPercent, minBusySiteCount = 250, 100
+
+// Above Go's default, it lets the heap grow by at most maxGarbageBytes between collections, in steps of gcPercentStep.
+const defaultGCPercent, gcPercentStep, maxGarbageBytes = 100, 50, 384 << 20
+
+// computeGCPercent returns the GOGC of a busy entry with a live heap of liveBytes.
+func computeGCPercent(liveBytes uint64) int {
+	return min(max(int(100*maxGarbageBytes/max(liveBytes, 1<<20))/gcPercentStep*gcPercentStep, defaultGCPercent), entryGCPercent)
+}
+
+// updateGCPercent applies computeGCPercent, and returns its result. Each change stops the world.
+func updateGCPercent(current int) int {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	next := computeGCPercent(samples[0].Value.Uint64())
+	if next != current {
+		debug.SetGCPercent(next)
+	}
+	return next
+}
 
 // loadRuleTables builds the tables that are loaded on first use, which would delay a coordinator's first query by about 17 ms.
 func loadRuleTables(active *definition.Definition) {
@@ -32,8 +52,12 @@ func loadRuleTables(active *definition.Definition) {
 func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 	hasGCSetting := configuredGCPercent > 0 || os.Getenv("GOGC") != ""
 	loadRuleTables(s.mirror.GetDefinitions().Active.Definition)
-	var siteCount, unchangedPollCount int
+	// gcPercent is 0 unless this function has set it.
+	var siteCount, unchangedPollCount, gcPercent int
 	transport.PollLiveness(ctx, func() {
+		if gcPercent != 0 {
+			gcPercent = updateGCPercent(gcPercent)
+		}
 		if count := len(s.mirror.GetRoster().Sites); count > siteCount {
 			siteCount, unchangedPollCount = count, 0
 		}
@@ -44,7 +68,7 @@ func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 		if unchangedPollCount == settledPollCount {
 			if s.mesh.IsEntry() {
 				if !hasGCSetting && siteCount >= minBusySiteCount {
-					debug.SetGCPercent(entryGCPercent)
+					gcPercent = updateGCPercent(gcPercent)
 				}
 				hugepages.GrowHeap()
 				hugepages.CollapseHeap()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/arena"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -21,11 +22,15 @@ type inbox struct {
 	tokens         evidence.TokenPair
 	// replies holds each site's first reply, and later ones that differ from it.
 	replies []encodedReply
+	// items holds the bytes of the replies, to which the packets of the record refer.
+	items arena.Arena[byte]
 	// isDecided is set by PrepareDecision, until a further reply, bound or reason.
 	isDecided bool
 	// Of the plannedCount first requests, busyCount had a response without spare credit.
 	plannedCount, busyCount int
 }
+
+var itemPool arena.Pool[byte]
 
 type siteInbox struct {
 	// replyNumber is 1 more than the index of the site's first reply, or 0.
@@ -59,7 +64,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	}
 	sent := &q.requests[response.RequestIndex]
 	arrived := arrival{*response, now, sent.scatterID == 0}
-	arrived.Items = bytes.Clone(response.Items)
+	arrived.Items = q.items.Clone(response.Items)
 	if sent.scatterID == 0 && sent.slot != wire.SlotSingleUse {
 		m.recordFirstResponse(q, sent, response, now)
 		m.updateShare(len(q.sites), now)

@@ -7,6 +7,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/arena"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -32,6 +33,8 @@ type Query struct {
 
 	submittedAt, admittedAt time.Duration
 	hasCredit, isClosed     bool
+	// hasRecord is set by NewRecord, whose result then owns the memory of the replies.
+	hasRecord bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
 	decoder   *decoder
@@ -116,7 +119,19 @@ func (q *Query) hasTimeForLateSites() bool {
 }
 
 // NewRecord renders the answer of a closed query. It does not use the machine, so it may run beside its calls.
-func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewRecord(closedBy) }
+func (q *Query) NewRecord(closedBy string) *answer.Record {
+	record := q.gather.NewRecord(closedBy)
+	record.OnRelease, q.hasRecord = q.releaseMemory, true
+	return record
+}
+
+// releaseMemory passes the replies' memory on to later queries. Neither the machine nor a record may use it any more.
+func (q *Query) releaseMemory() {
+	q.items.Release()
+	if q.gather != nil {
+		q.gather.Release()
+	}
+}
 
 // Start sends q to every site of sites, which may be outdated.
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
@@ -125,7 +140,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	planned := m.getRoutes(sites, now)
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
-		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
+		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites), items: arena.Arena[byte]{Pool: &itemPool}},
 		body:  q.encodeBody(planned.adjustDemand(q.Demand, now)),
 	}
 	m.queries[q.id], q.decoder = q, &m.decoder

@@ -59,6 +59,9 @@ func (e *Entry) finishQuery(q *Query, record *answer.Record, isCanceled bool) {
 		e.machine.Finish(q, now)
 		return now < e.machine.secondPathResumesAt
 	})
+	if !q.hasRecord {
+		q.releaseMemory()
+	}
 	q.startPhase(timing.PhaseCount)
 	if q.trace != nil {
 		e.Trace.Write(q.buildTraceRecord(record == nil))

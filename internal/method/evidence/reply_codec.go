@@ -3,6 +3,7 @@ package evidence
 import (
 	"fmt"
 
+	"tolvera.example/oncopool/internal/method/arena"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
 
@@ -61,46 +62,30 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	return parser.reply, nil
 }
 
-// ReplyParser decodes a series of replies. The zero value is ready for use.
+// ReplyParser decodes a series of replies. The zero value allocates each packet by itself.
 type ReplyParser struct {
 	reply    Reply
 	packed   packedValues
-	counts   arena[int32]
-	blocks   arena[Block]
-	earlier  arena[Packet]
-	partners arena[Partner]
+	counts   arena.Arena[int32]
+	blocks   arena.Arena[Block]
+	earlier  arena.Arena[Packet]
+	partners arena.Arena[Partner]
 }
 
-// Reset makes room for packetCount packets, in the memory of those that were parsed since the last Reset.
-func (p *ReplyParser) Reset(packetCount, therapyCount int) {
-	p.counts.reset(packetCount * packetArrayCount * therapyCount)
-	p.blocks.reset(0)
-	p.earlier.reset(0)
-	p.partners.reset(0)
-}
+var (
+	countPool   arena.Pool[int32]
+	blockPool   arena.Pool[Block]
+	earlierPool arena.Pool[Packet]
+	partnerPool arena.Pool[Partner]
+)
 
-// arena hands out parts of one array, and grows at a reset to what was requested since the last one.
-type arena[T any] struct {
-	values         []T
-	requestedCount int
-}
-
-func (a *arena[T]) reset(minLength int) {
-	if length := max(minLength, a.requestedCount); len(a.values) < length {
-		a.values = make([]T, length)
-	}
-	a.requestedCount = 0
-}
-
-// allocate returns length zero values, which are valid until the next reset.
-func (a *arena[T]) allocate(length int) []T {
-	a.requestedCount += length
-	if a.requestedCount > len(a.values) {
-		return make([]T, length)
-	}
-	values := a.values[a.requestedCount-length : a.requestedCount : a.requestedCount]
-	clear(values)
-	return values
+// Reset ends the use of the packets that were parsed since the last Reset. Later ones share their memory with those of other parsers.
+func (p *ReplyParser) Reset() {
+	p.counts.Pool, p.blocks.Pool, p.earlier.Pool, p.partners.Pool = &countPool, &blockPool, &earlierPool, &partnerPool
+	p.counts.Release()
+	p.blocks.Release()
+	p.earlier.Release()
+	p.partners.Release()
 }
 
 // Parse is ParseReply for data that nobody modifies afterwards. The packet keeps it, so that
@@ -170,7 +155,7 @@ func ValidateWithheldBound(bound int32) error {
 
 func (p *ReplyParser) parsePacket(data []byte, packet *Packet, therapyCount int) error {
 	reader := varint.NewReader(data)
-	if err := readPacket(&reader, packet, p.counts.allocate(packetArrayCount*therapyCount), &p.packed); err != nil {
+	if err := readPacket(&reader, packet, p.counts.Allocate(packetArrayCount*therapyCount), &p.packed); err != nil {
 		return err
 	}
 	length := len(data) - reader.Len()

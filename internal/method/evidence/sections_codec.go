@@ -128,8 +128,8 @@ func (p *ReplyParser) parseSection(tag uint64, content []byte, packet *Packet) (
 	case tagBlocks:
 		err = p.readBlocks(&reader, packet)
 	case tagEarlier:
-		packet.Earlier = &p.earlier.allocate(1)[0]
-		err = readPacket(&reader, packet.Earlier, p.counts.allocate(packetArrayCount*len(packet.Responders)), &p.packed)
+		packet.Earlier = &p.earlier.Allocate(1)[0]
+		err = readPacket(&reader, packet.Earlier, p.counts.Allocate(packetArrayCount*len(packet.Responders)), &p.packed)
 	case tagPartners:
 		err = p.readPartners(&reader, packet)
 	case tagExclusions:
@@ -152,11 +152,11 @@ func (p *ReplyParser) readBlocks(reader *varint.Reader, packet *Packet) error {
 	if blockCount == 0 || blockCount > MaxBlockCount {
 		return fmt.Errorf("block count %d is outside 1 to %d", blockCount, MaxBlockCount)
 	}
-	packet.Blocks = p.blocks.allocate(int(blockCount))
+	packet.Blocks = p.blocks.Allocate(int(blockCount))
 	for index := range packet.Blocks {
 		block := &packet.Blocks[index]
 		block.CancerType = string(reader.ReadBytes())
-		if err := readArrays(reader, &block.Packet, p.counts.allocate(packetArrayCount*len(packet.Responders)), &p.packed); err != nil {
+		if err := readArrays(reader, &block.Packet, p.counts.Allocate(packetArrayCount*len(packet.Responders)), &p.packed); err != nil {
 			return err
 		}
 	}
@@ -174,7 +174,7 @@ func (p *ReplyParser) readPartners(reader *varint.Reader, packet *Packet) error 
 	if pairCount == 0 || pairCount > reader.Len() {
 		return fmt.Errorf("%d pairs of therapies have %d bytes of counts", pairCount, reader.Len())
 	}
-	pairs := p.partners.allocate(pairCount)[:0]
+	pairs := p.partners.Allocate(pairCount)[:0]
 	for ; therapyMask != 0; therapyMask &= therapyMask - 1 {
 		therapy := bits.TrailingZeros64(therapyMask)
 		for mask := partnerMasks[therapy]; mask != 0; mask &= mask - 1 {

@@ -93,7 +93,7 @@ func TestRandomSectionsRoundTrip(t *testing.T) {
 			t.Fatalf("the remainder is %+v, expected %+v", actual, remainder)
 		}
 		// A packet from a reused parser copies its encodings.
-		parser.Reset(1, therapyCount)
+		parser.Reset()
 		parsed, err := parser.Parse(message, therapyCount)
 		if err != nil || !bytes.Equal(AppendPacketWithSections(nil, &parsed.Packet), record) || !reflect.DeepEqual(parsed.Packet.Blocks, stored.Blocks) {
 			t.Fatalf("the reused parser gives %+v, error %v, expected %+v", parsed, err, expected)

@@ -56,7 +56,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (c *PacketCache) NewGather(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
 	memory := workspaces.Get().(*workspace)
 	memory.sites = append(memory.sites[:0], inputs.Sites...)
-	memory.parser.Reset(len(inputs.Sites), len(inputs.Therapies))
+	memory.parser.Reset()
 	inputs.Sites = memory.sites
 	g := New(inputs, lookUpBound)
 	g.memory = memory
@@ -108,9 +108,10 @@ func (g *Gather) ParseReply(siteIndex int, data []byte) (*evidence.Reply, error)
 	return &g.memory.cachedReply, nil
 }
 
-// releaseMemory ends the use of the gather.
-func (g *Gather) releaseMemory() {
+// Release ends the use of the gather, and of its records.
+func (g *Gather) Release() {
 	if g.memory != nil {
+		g.memory.parser.Reset()
 		workspaces.Put(g.memory)
 		g.memory, g.inputs.Sites = nil, nil
 	}

@@ -194,7 +194,7 @@ func (g *Gather) GetDecidedInputs() *answer.Inputs { return g.decided }
 func (g *Gather) NewRecord(closedBy string) *answer.Record {
 	record := answer.NewRecord(g.decided, g.decision, closedBy)
 	if g.memory != nil {
-		record.OnRelease = g.releaseMemory
+		record.OnRelease = g.Release
 	}
 	return record
 }
