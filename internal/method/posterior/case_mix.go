@@ -8,7 +8,7 @@ import (
 // fitShifts adds two independent shifts: that of the sites that gave a therapy, and that of its strata within those sites.
 func (version5) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit {
 	size := len(m.therapies)
-	c, secants := newComparisonModel(size), make([]matrix, len(m.groups))
+	c, secants := m.newComparisonModel(size), make([]matrix, len(m.groups))
 	for group, groupSums := range m.groups {
 		secants[group] = m.computeSecants(group)
 		m.setLaplacian(c.laplacian, groupSums.comparisons)
@@ -20,7 +20,7 @@ func (version5) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit 
 			}
 		}
 	}
-	prior := newMatrix(size, size)
+	prior := m.newMatrix(size, size)
 	for index, row := range prior {
 		row[index] = siteShiftVariance + siteVariance
 	}
@@ -48,7 +48,7 @@ func (f *shiftFit) addWeighted(term *shiftFit, weight float64) {
 // computeSecants returns the strict lower triangle of the differences between the rates in group, divided by those between their log odds. With that
 // slope a linear model is exact both without shifts and where they explain a whole difference.
 func (m *model) computeSecants(group int) matrix {
-	logOdds, rates, secants := m.logOdds[group], make([]float64, len(m.therapies)), newMatrix(len(m.therapies), len(m.therapies))
+	logOdds, rates, secants := m.logOdds[group], m.newVector(len(m.therapies)), m.newMatrix(len(m.therapies), len(m.therapies))
 	for first, row := range secants {
 		rates[first] = ComputeRate(logOdds[first])
 		for second := range first {
@@ -63,6 +63,7 @@ func (m *model) computeSecants(group int) matrix {
 
 // conditionedModel is a comparisonModel under one prior covariance of the shifts.
 type conditionedModel struct {
+	*arena
 	// product is prior times the slope, and factor the Cholesky factor of the covariance of the residuals, which whitens them.
 	prior, product, factor matrix
 	residuals              []float64
@@ -73,7 +74,7 @@ type conditionedModel struct {
 // condition does not modify c.
 func (c *comparisonModel) condition(prior matrix) *conditionedModel {
 	size := len(prior)
-	m := &conditionedModel{prior: prior, product: newMatrix(size, size), factor: newMatrix(size, size), residuals: slices.Clone(c.residuals)}
+	m := &conditionedModel{arena: c.arena, prior: prior, product: c.newMatrix(size, size), factor: c.newMatrix(size, size), residuals: slices.Clone(c.residuals)}
 	for index, row := range m.product {
 		addProduct(row, prior[index], c.slope)
 	}
@@ -90,16 +91,18 @@ func (c *comparisonModel) condition(prior matrix) *conditionedModel {
 
 // computeShifts returns the posterior, centered by shares. It replaces product by the gains.
 func (m *conditionedModel) computeShifts(shares []float64) *shiftFit {
-	shifts, gains := newShiftFit(len(shares)), m.product
-	meanGain, meanPrior := make([]float64, len(shares)), make([]float64, len(shares))
+	shifts, gains := m.newShiftFit(len(shares)), m.product
+	meanGain, meanPrior := m.newVector(len(shares)), m.newVector(len(shares))
 	addProduct(meanGain, shares, gains)
 	addProduct(meanPrior, shares, m.prior)
 	meanVariance := computeDot(meanPrior, shares)
-	for first, gain := range gains {
+	for _, gain := range gains {
 		for index, mean := range meanGain {
 			gain[index] -= mean
 		}
-		m.factor.solveLower(gain)
+	}
+	m.factor.solveLowerForEach(gains)
+	for first, gain := range gains {
 		shifts.means[first] = -computeDot(gain, m.residuals)
 		for second := range first + 1 {
 			shifts.covariance[first][second] = m.prior[first][second] - meanPrior[first] - meanPrior[second] + meanVariance - computeDot(gain, gains[second])

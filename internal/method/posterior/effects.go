@@ -30,9 +30,9 @@ func fitEffects(m *model, shifts *shiftFit) *effectFit {
 	size := len(m.therapies) + len(m.groups)
 	f := &effectFit{
 		model: m, shifts: shifts, responses: m.newCellMatrix(), variances: m.newCellMatrix(), precisions: m.newCellMatrix(),
-		effectTails: make([]float64, len(m.therapies)), tailErrors: make([]float64, len(m.therapies)), interactionTails: m.newCellMatrix(),
-		priorScore: make([]float64, len(m.therapies)), factor: newMatrix(size, size), solution: make([]float64, size),
-		priorPrecision: newMatrix(len(m.therapies), len(m.therapies)), inverseColumns: newMatrix(len(m.therapies), len(m.therapies)),
+		effectTails: m.newVector(len(m.therapies)), tailErrors: m.newVector(len(m.therapies)), interactionTails: m.newCellMatrix(),
+		priorScore: m.newVector(len(m.therapies)), factor: m.newMatrix(size, size), solution: m.newVector(size),
+		priorPrecision: m.newMatrix(len(m.therapies), len(m.therapies)), inverseColumns: m.newMatrix(len(m.therapies), len(m.therapies)),
 	}
 	if len(m.groups) > 1 {
 		f.interactionVariance = f.estimateInteractionVariance()
@@ -77,7 +77,7 @@ func (f *effectFit) estimateTails() {
 	f.setEffectPrior(f.effectVariance)
 	f.factorizeSystem(f.interactionVariance)
 	f.factor.solveUpper(f.solution)
-	vector := make([]float64, len(f.solution))
+	vector := f.newVector(len(f.solution))
 	for index, row := range f.priorPrecision {
 		clear(vector)
 		copy(vector, row)
@@ -206,7 +206,7 @@ func (f *effectFit) standardizeRates(p *Posterior, shares []float64) {
 		p.Estimates[therapy], p.Covariance[therapy][therapy] = Estimate{Rate: ComputeRate(level), LogOdds: level}, priorVariance
 		p.priorVariances[therapy] = priorVariance
 	}
-	gradients, slopes := newMatrix(count, len(f.solution)), make([]float64, count)
+	gradients, slopes := f.newMatrix(count, len(f.solution)), f.newVector(count)
 	for index, therapy := range f.therapies {
 		rate, weights := f.computeStandardizedRate(index, shares)
 		p.Estimates[therapy] = Estimate{Rate: rate, LogOdds: ComputeLogOdds(rate)}

@@ -4,13 +4,7 @@ import "math"
 
 type matrix [][]float64
 
-func newMatrix(rowCount, columnCount int) matrix {
-	rows, elements := make(matrix, rowCount), make([]float64, rowCount*columnCount)
-	for row := range rows {
-		rows[row] = elements[row*columnCount:][:columnCount]
-	}
-	return rows
-}
+func newMatrix(rowCount, columnCount int) matrix { return new(arena).newMatrix(rowCount, columnCount) }
 
 // addPairWeight adds the Laplacian of one edge.
 func (m matrix) addPairWeight(first, second int, weight float64) {
@@ -22,8 +16,18 @@ func (m matrix) addPairWeight(first, second int, weight float64) {
 
 // addProduct adds each of rows, times its element of factors, to sum. It ignores the elements of rows beyond the length of sum.
 func addProduct(sum, factors []float64, rows matrix) {
-	for index, factor := range factors {
+	for index := 0; index < len(factors); index++ {
+		factor := factors[index]
 		if factor == 0 {
+			continue
+		}
+		// Three rows share a pass. The order of the additions is that of the rows.
+		if index+2 < len(factors) && factors[index+1] != 0 && factors[index+2] != 0 {
+			b, c, second, third := factors[index+1], factors[index+2], rows[index+1][:len(sum)], rows[index+2][:len(sum)]
+			for column, element := range rows[index][:len(sum)] {
+				sum[column] = sum[column] + float64(factor*element) + float64(b*second[column]) + float64(c*third[column])
+			}
+			index += 2
 			continue
 		}
 		for column, element := range rows[index][:len(sum)] {
@@ -87,6 +91,20 @@ func (m matrix) computeLogDeterminant() (sum float64) {
 func (m matrix) solveLower(vector []float64) {
 	for index, row := range m {
 		vector[index] = (vector[index] - computeDot(row[:index], vector)) / row[index]
+	}
+}
+
+// solveLowerForEach applies solveLower to each of vectors. It takes several at a time, because each element of one waits for the preceding ones.
+func (m matrix) solveLowerForEach(vectors matrix) {
+	var dots [dotBatchSize]float64
+	for index, row := range m {
+		for first := 0; first < len(vectors); first += dotBatchSize {
+			batch := vectors[first:min(first+dotBatchSize, len(vectors))]
+			computeDots(&dots, row[:index], batch, 0)
+			for offset, vector := range batch {
+				vector[index] = (vector[index] - dots[offset]) / row[index]
+			}
+		}
 	}
 }
 

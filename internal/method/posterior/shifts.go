@@ -10,8 +10,8 @@ type shiftFit struct {
 	residualVariance float64
 }
 
-func newShiftFit(size int) *shiftFit {
-	return &shiftFit{means: make([]float64, size), covariance: newMatrix(size, size)}
+func (a *arena) newShiftFit(size int) *shiftFit {
+	return &shiftFit{means: a.newVector(size), covariance: a.newMatrix(size, size)}
 }
 
 // completeVariances adds baseVariance and the allowances that depend on the means.
@@ -35,14 +35,17 @@ func (m *model) limitShiftPrior(variance float64, sums *Sums) float64 {
 // comparisonModel describes residuals, which are scores less their expected values at zero shifts. They have the mean −slope·shifts,
 // and are uncorrelated with the pooled rates. noise is the lower triangle of their covariance, until a Cholesky factor replaces it.
 type comparisonModel struct {
+	*arena
 	slope, noise matrix
 	residuals    []float64
 	// laplacian is the information matrix of the group that is being added.
 	laplacian matrix
 }
 
-func newComparisonModel(size int) *comparisonModel {
-	return &comparisonModel{slope: newMatrix(size, size), noise: newMatrix(size, size), residuals: make([]float64, size), laplacian: newMatrix(size, size)}
+func (a *arena) newComparisonModel(size int) *comparisonModel {
+	return &comparisonModel{
+		arena: a, slope: a.newMatrix(size, size), noise: a.newMatrix(size, size), residuals: a.newVector(size), laplacian: a.newMatrix(size, size),
+	}
 }
 
 // setLaplacian sets laplacian to the information matrix of pairs, which is indexed by getPairIndex.
@@ -68,7 +71,7 @@ func (m *model) computeVarianceSum(group int, laplacian matrix) float64 {
 
 // addNoise adds the sampling error of the scores of c.laplacian, less the part that they share with the rates of counts. scale is the variance of one comparison.
 func (c *comparisonModel) addNoise(counts []float64, scale float64) {
-	scaled, inverseCounts := make([]float64, len(counts)), make([]float64, len(counts))
+	scaled, inverseCounts := c.newVector(len(counts)), c.newVector(len(counts))
 	for index, row := range c.laplacian {
 		// bound replaces the count where the overlaps imply more comparisons than the count allows.
 		bound := ridge
@@ -101,7 +104,7 @@ func (m *model) refineShifts(shifts []float64, slope, factor, gains matrix) {
 
 // computeResiduals returns the scores minus their expected values under shifts.
 func (m *model) computeResiduals(shifts []float64) []float64 {
-	residuals, oddsRatios := make([]float64, len(shifts)), make([]float64, len(shifts))
+	residuals, oddsRatios := m.newVector(len(shifts)), m.newVector(len(shifts))
 	for index, shift := range shifts {
 		oddsRatios[index] = ComputeExp(shift)
 	}

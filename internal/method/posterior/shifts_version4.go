@@ -2,7 +2,7 @@ package posterior
 
 // fitShifts takes the virtual strata for the true ones. Its iteration has a fixed slope.
 func (version4) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit {
-	priorVariance, c := m.limitShiftPrior(caseMixVariance+siteVariance, sums), newComparisonModel(len(m.therapies))
+	priorVariance, c := m.limitShiftPrior(caseMixVariance+siteVariance, sums), m.newComparisonModel(len(m.therapies))
 	for group, counts := range m.counts {
 		m.setLaplacian(c.laplacian, m.groups[group].comparisons)
 		varianceSum := m.computeVarianceSum(group, c.laplacian)
@@ -38,11 +38,11 @@ func (c *comparisonModel) factorizeCovariance(priorVariance float64) {
 // The shifts are centered by shares. Their means are not set, and their variances lack priorVariance.
 func (c *comparisonModel) computeGains(priorVariance float64, shares []float64) (shifts *shiftFit, gains matrix) {
 	size := len(shares)
-	meanSlopes, concentration := make([]float64, size), computeDot(shares, shares)
+	meanSlopes, concentration := c.newVector(size), computeDot(shares, shares)
 	for index, row := range c.slope {
 		meanSlopes[index] = computeDot(shares, row)
 	}
-	shifts, gains = newShiftFit(size), newMatrix(size, size)
+	shifts, gains = c.newShiftFit(size), c.newMatrix(size, size)
 	for first, gain := range gains {
 		for index := range gain {
 			gain[index] = priorVariance * (c.slope[first][index] - meanSlopes[index])

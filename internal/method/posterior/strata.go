@@ -11,6 +11,7 @@ import (
 
 // strataModel holds the comparisons within strata, summed over the groups. Its matrices are strict lower triangles.
 type strataModel struct {
+	*arena
 	// These hold each pair's weight in the virtual strata, and its mean secant and difference of rates.
 	pairs, secants, differences matrix
 	// affinities holds 1 for two therapies of the same strata, and less the more their strata differ.
@@ -30,9 +31,10 @@ type strataModel struct {
 // newStrataModel takes the result of computeSecants for each group, and the shifts of the sites.
 func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float64) *strataModel {
 	size := len(m.therapies)
-	vectors := newMatrix(7, size)
+	vectors := m.newMatrix(7, size)
 	s := &strataModel{
-		pairs: newMatrix(size, size), secants: newMatrix(size, size), differences: newMatrix(size, size), affinities: newMatrix(size, size),
+		arena: m.arena,
+		pairs: m.newMatrix(size, size), secants: m.newMatrix(size, size), differences: m.newMatrix(size, size), affinities: m.newMatrix(size, size),
 		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4],
 		commonShares: vectors[5], uncomparedVariances: vectors[6],
 	}
@@ -94,7 +96,7 @@ func (c *strataCell) add(term *strataCell) {
 
 // addGroup adds the weighted terms of each pair. It leaves the sums of the distances in affinities.
 func (s *strataModel) addGroup(m *model, group int, secants matrix, siteShifts []float64) {
-	sums, rates, selectionErrors := &m.groups[group].strata, m.rates[group], make([]float64, len(m.therapies))
+	sums, rates, selectionErrors := &m.groups[group].strata, m.rates[group], s.newVector(len(m.therapies))
 	for first, therapy := range m.therapies {
 		// The residuals refer to the rates of the compared blocks. The other blocks can hold the patients of other strata.
 		c := &m.groups[group].cells[therapy].strata
@@ -134,7 +136,7 @@ func (s *strataModel) normalizePairs() {
 // fitShifts returns the mean and covariance of the mixture of the hypotheses' posteriors.
 func (s *strataModel) fitShifts(shares []float64) *shiftFit {
 	hypotheses := s.listHypotheses()
-	weights := make([]float64, len(hypotheses))
+	weights := s.newVector(len(hypotheses))
 	for index, h := range hypotheses {
 		weights[index] = float64(likelihoodExponent*h.logLikelihood) + h.logPrior
 	}
@@ -145,7 +147,7 @@ func (s *strataModel) fitShifts(shares []float64) *shiftFit {
 		}
 	}
 	normalizeShares(weights)
-	mixture, fits := newShiftFit(len(shares)), make([]*shiftFit, len(hypotheses))
+	mixture, fits := s.newShiftFit(len(shares)), make([]*shiftFit, len(hypotheses))
 	for index, h := range hypotheses {
 		if weights[index] > 0 {
 			fits[index] = h.computeShifts(shares)
@@ -176,8 +178,8 @@ type hypothesis struct {
 func (s *strataModel) listHypotheses() []hypothesis {
 	size, virtual := len(s.courses), s.buildModel(s.pairs)
 	hypotheses := []hypothesis{
-		{virtual.condition(s.addVariances(newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight)},
-		{virtual.condition(s.addVariances(newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight)},
+		{virtual.condition(s.addVariances(s.newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight)},
+		{virtual.condition(s.addVariances(s.newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight)},
 	}
 	courseSum := computeSum(s.courses)
 	if computeDot(s.separateShares, s.courses) <= minSeparateShare*courseSum {
@@ -205,14 +207,14 @@ func (s *strataModel) listHypotheses() []hypothesis {
 
 // fitPattern multiplies the pair weights by the affinities, and by a factor for each therapy that restores its overlap. It starts from factors, and updates them.
 func (s *strataModel) fitPattern(factors []float64) matrix {
-	pairs := newMatrix(len(factors), len(factors))
+	pairs := s.newMatrix(len(factors), len(factors))
 	for first, row := range pairs {
 		for second := range first {
 			row[second] = s.pairs[first][second] * max(s.affinities[first][second], minAffinity)
 			pairs[second][first] = row[second]
 		}
 	}
-	sums := make([]float64, len(factors))
+	sums := s.newVector(len(factors))
 	for range scalingStepCount {
 		for index, row := range pairs {
 			sums[index] = computeDot(row, factors)
@@ -242,7 +244,7 @@ func (s *strataModel) compareCourses(factors []float64) (explained, surplus floa
 
 // buildModel returns the model in which the strict lower triangle of pairs holds the true pair weights.
 func (s *strataModel) buildModel(pairs matrix) *comparisonModel {
-	c := newComparisonModel(len(pairs))
+	c := s.newComparisonModel(len(pairs))
 	copy(c.residuals, s.residuals)
 	for first, row := range pairs {
 		for second, weight := range row[:first] {
@@ -272,7 +274,7 @@ func (s *strataModel) buildModel(pairs matrix) *comparisonModel {
 // buildSharedPrior returns the covariance of the shifts that therapies share through their strata. A product of rows of unit length is positive semidefinite.
 func (s *strataModel) buildSharedPrior() matrix {
 	size := len(s.affinities)
-	rows, prior := newMatrix(size, size), newMatrix(size, size)
+	rows, prior := s.newMatrix(size, size), s.newMatrix(size, size)
 	for first, row := range rows {
 		row[first] = 1
 		for second, affinity := range s.affinities[first][:first] {
