@@ -68,8 +68,11 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 // clampToFixed is convertToFixed for a term of the virtual counts, which a valid packet's overlaps can make arbitrarily large.
 // The conversion of a value beyond int64 depends on the processor.
 func clampToFixed(value float64) int64 {
-	if math.Abs(value) > maxVirtualTerm { // A predicted branch costs less than min and max.
-		value = math.Copysign(maxVirtualTerm, value)
+	switch { // A predicted branch costs less than min and max.
+	case value > maxVirtualTerm:
+		return maxVirtualTerm * fixedPointScale
+	case value < -maxVirtualTerm:
+		return -maxVirtualTerm * fixedPointScale
 	}
 	return convertToFixed(value)
 }
@@ -95,9 +98,9 @@ func (g *groupSums) addVirtualStratum(block *evidence.Packet, w *blockWorkspace)
 		c.ownPairs += clampToFixed(share * counts[index])
 		c.residual += clampToFixed(weight * (s.scores[index] - float64(counts[index]*(rates[index]-meanRate))))
 		start := getPairIndex(int(therapy), 0)
-		pairs, distances := g.strata.pairs[start:], g.strata.distances[start:]
+		pairs, distances, level := g.strata.pairs[start:][:therapy], g.strata.distances[start:][:therapy], levels[index]
 		for otherIndex, other := range s.therapies[:index] {
-			pairWeight, difference := share*counts[otherIndex], levels[index]-levels[otherIndex]
+			pairWeight, difference := share*counts[otherIndex], level-levels[otherIndex]
 			pairs[other] += clampToFixed(pairWeight)
 			distances[other] += clampToFixed(pairWeight * difference * difference)
 		}

@@ -33,14 +33,19 @@ type Inputs struct {
 
 // FitCache lets Decide reuse its last fit while the same sites have packets.
 // It serves one query, whose owner must reset it to zero when it replaces a packet.
-type FitCache struct{ pool *pool }
+type FitCache struct {
+	// Sums may be nil. It stays valid when a packet is replaced.
+	Sums *posterior.SumCache
+	pool *pool
+}
 
 func (c *FitCache) getPool(inputs *Inputs) *pool {
 	packets := evidence.ListPackets(inputs.Sites)
 	if c.pool == nil || !slices.Equal(c.pool.packets, packets) {
-		c.pool = newPool(packets, posterior.Scope{
+		scope := posterior.Scope{
 			MethodVersion: inputs.MethodVersion, TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock,
-		})
+		}
+		c.pool = newPool(packets, scope, c.Sums.Summarize(inputs.Sites, packets, scope))
 	}
 	return c.pool
 }

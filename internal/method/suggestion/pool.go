@@ -23,8 +23,8 @@ type pool struct {
 	getEqualPacketCount func() int
 }
 
-func newPool(packets []*evidence.Packet, scope posterior.Scope) *pool {
-	p := &pool{packets: packets, sums: posterior.Summarize(packets, scope)}
+func newPool(packets []*evidence.Packet, scope posterior.Scope, sums *posterior.Sums) *pool {
+	p := &pool{packets: packets, sums: sums}
 	p.heardFit = posterior.Fit(p.sums)
 	p.combinationCounts, p.exactCourseCounts = document.CountCombinations(packets)
 	var earlierPackets []*evidence.Packet
