@@ -28,6 +28,9 @@ type Definition struct {
 	DefaultEndpoint profile.Endpoint
 	// Files is the argument of Parse, from which a client builds the same definition.
 	Files Files
+
+	// assessedRows is nil in a definition that is no result of this package.
+	assessedRows *assessedRowCache
 }
 
 // NewDefinition returns a definition whose therapies apply their rules to the cancer types of vocabulary.

@@ -2,6 +2,7 @@ package definition
 
 import (
 	"slices"
+	"sync"
 
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -38,6 +39,7 @@ func (d *Definition) bindRegimenLists() *Definition {
 	for index := range d.Therapies {
 		d.Therapies[index].RegimenLists = d
 	}
+	d.assessedRows = &assessedRowCache{owner: d}
 	return d
 }
 
@@ -49,12 +51,32 @@ func (d *Definition) ListRows(p profile.Profile) []eligibility.Therapy {
 	return d.Therapies
 }
 
+// assessedRowCache gives the queries of one regimen list the same slice, by which answer.RuleCache recognizes the rows.
+type assessedRowCache struct {
+	// owner tells a copy of the definition, whose fields can differ, that the cache is not its own.
+	owner *Definition
+	// rowsByList maps a *regimen.List to the result of ListAssessedRows.
+	rowsByList sync.Map
+}
+
 // ListAssessedRows is ListRows with what the clinical rules need of the network.
 func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
 	if !p.IsRegimenLevel() {
 		return d.Therapies
 	}
-	rows := slices.Clone(d.ListRows(p))
+	list, cache := d.FindRegimenList(p.CancerType), d.assessedRows
+	if cache == nil || cache.owner != d {
+		return d.bindRows(list)
+	}
+	rows, isCached := cache.rowsByList.Load(list)
+	if !isCached {
+		rows, _ = cache.rowsByList.LoadOrStore(list, d.bindRows(list))
+	}
+	return rows.([]eligibility.Therapy)
+}
+
+func (d *Definition) bindRows(list *regimen.List) []eligibility.Therapy {
+	rows := slices.Clone(list.Rows)
 	for index := range rows {
 		rows[index].Vocabulary, rows[index].NetworkTherapies, rows[index].RegimenLists = d.Vocabulary, d.Therapies, d
 		rows[index].FilesDigest = d.Therapies[0].FilesDigest
