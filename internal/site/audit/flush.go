@@ -16,6 +16,8 @@ const (
 	syncDelayFactor = 500
 	minSyncDelay    = 100 * time.Millisecond
 	maxSyncDelay    = time.Second
+	// timerSlack is how late a timer may fire under deploy/systemd/oncopool-site.service.
+	timerSlack = 10 * time.Millisecond
 	// flushTimeout is the duration of a Flush after which GetError reports it.
 	flushTimeout = 2500 * time.Millisecond
 	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
@@ -36,7 +38,9 @@ type segmentWriter interface {
 }
 
 // scheduleFlush subtracts a jitter, which spreads the sites that share a disk.
-func (l *Log) scheduleFlush() { l.timer.Reset(l.syncDelay - rand.N(l.syncDelay/4)) }
+func (l *Log) scheduleFlush() {
+	l.timer.Reset(l.syncDelay - timerSlack - rand.N(l.syncDelay/4-timerSlack))
+}
 
 // Flush makes the buffered records durable. Replays continue into the next frame
 // meanwhile. After an error it keeps the records and retries on a timer.

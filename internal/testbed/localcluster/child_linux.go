@@ -31,13 +31,13 @@ func listCores() (cores []int) {
 	return cores
 }
 
-// startChild starts command on cores, or on any if cores is empty. It sets 1 ms of timer slack, as deploy/ does.
-// The Go runtime's monitor thread then polls once instead of every 20 µs while a node waits for an fsync.
-func startChild(command *exec.Cmd, cores []int) error {
+// startChild starts command with timerSlack on cores, or on any if cores is empty.
+func startChild(command *exec.Cmd, cores []int, timerSlack time.Duration) error {
 	// The slack, the affinity and the policy belong to a thread, and a child inherits them. None is essential.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // 0 restores the default
 	// Under SCHED_BATCH a woken node does not preempt the one that wrote to it, so a relay completes its round. See journal/site-query-cost.md.
 	if previous, err := unix.SchedGetAttr(0, 0); len(cores) > 0 && err == nil && previous.Policy == unix.SCHED_NORMAL {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: previous.Nice}, 0)

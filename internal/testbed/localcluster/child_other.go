@@ -5,6 +5,7 @@ package localcluster
 import (
 	"os/exec"
 	"syscall"
+	"time"
 )
 
 // newChildAttributes puts a child in its own process group, so that Ctrl-C reaches
@@ -15,7 +16,7 @@ func newChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Set
 func listCores() []int { return nil }
 
 // startChild starts command. Only Linux has a timer slack.
-func startChild(command *exec.Cmd, _ []int) error { return command.Start() }
+func startChild(command *exec.Cmd, _ []int, _ time.Duration) error { return command.Start() }
 
 // waitForExit leaves the wait to os.Process.Wait.
 func waitForExit(int) {}

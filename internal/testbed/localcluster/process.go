@@ -59,13 +59,23 @@ func (p *process) runSubcommand(ctx context.Context, procCount int, subcommand s
 	return nil
 }
 
+// getTimerSlack returns the TimerSlackNSec of the role's unit in deploy/systemd. The Go runtime's monitor thread polls at that
+// interval while a node is awake, and moves the node to another thread during a system call that spans two polls.
+// A site's slack exceeds a commit, and no request waits for its timers. See journal/site-round.md.
+func getTimerSlack(role string) time.Duration {
+	if role == manifest.RoleSite {
+		return 10 * time.Millisecond
+	}
+	return time.Millisecond
+}
+
 func (p *process) start() error {
 	command, log, err := p.newCommand(context.Background(), p.Command)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	if err := startChild(command, p.cores); err != nil {
+	if err := startChild(command, p.cores, getTimerSlack(p.Role)); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.child, p.PID, p.exited = command.Process, command.Process.Pid, make(chan struct{})
