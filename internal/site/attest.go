@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 const maxAttestationCount = 16
@@ -47,11 +48,21 @@ func (s *site) attestQuery(ctx context.Context, request wire.AttestationRequest)
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	source := archive.StatementSource{DataDirectory: s.cfg.DataDir, Versions: s.versions, IsAuditCurrent: s.getStatus().IsAuditCurrent}
+	source := archive.StatementSource{DataDirectory: s.cfg.DataDir, Versions: s.versions, FindServed: s.findServedVersion, IsAuditCurrent: s.getStatus().IsAuditCurrent}
 	statement, err := source.BuildStatement(ctx, request)
 	if err != nil {
 		return wire.SignedStatement{}, err
 	}
 	statement.ReceivedAt = receivedAt.Unix()
 	return attestation.SignStatement(statement, s.credentials.KeyPair())
+}
+
+// findServedVersion returns nil unless the site has the evidence version with number in memory to serve it.
+func (s *site) findServedVersion(number uint64) *disclosure.Version {
+	for cache := s.current.Load(); cache != nil; cache = cache.paired {
+		if cache.version.Number() == number {
+			return cache.version.Version
+		}
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime/debug"
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/duplicates"
@@ -73,7 +72,7 @@ func (s *site) upgradeSketch(description *wire.CatalogDescription, version *disc
 
 func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, key []byte, retained []wire.CatalogDescription, incarnation uint64) (*wire.CatalogDescription, error) {
 	definition := s.definitions.Load().Find(wire.NewDefinitionID(version.DefinitionDigest()))
-	bounds, sketch, err := s.getCatalog(definition, version, key)
+	bounds, sketch, err := s.getCatalog(ctx, definition, version, key)
 	if err != nil {
 		return nil, err
 	}
@@ -95,12 +94,11 @@ func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, k
 }
 
 // getCatalog returns the preloaded catalog of version under key, or builds it.
-func (s *site) getCatalog(definition *definitions.Loaded, version *disclosure.Version, key []byte) (*evidence.Bounds, duplicates.Sketches, error) {
+func (s *site) getCatalog(ctx context.Context, definition *definitions.Loaded, version *disclosure.Version, key []byte) (*evidence.Bounds, duplicates.Sketches, error) {
 	if preloaded := s.preloaded.Load(); preloaded != nil && preloaded.version == version && bytes.Equal(preloaded.catalogKey, key) {
 		return preloaded.bounds, preloaded.sketch, nil
 	}
-	defer debug.FreeOSMemory()
-	return s.versions.WithDefinition(definition).BuildCatalog(version, key)
+	return s.versions.WithDefinition(definition).BuildCatalog(ctx, version, key)
 }
 
 // uploadPart tries each stream, because a failure would discard the catalog's build.

@@ -42,7 +42,7 @@ func (s *site) handleCommand(ctx context.Context, command *control.Command) (con
 
 func (s *site) executeCommand(ctx context.Context, command *control.Command) error {
 	if command.Preload != nil {
-		return s.preloadVersion(*command.Preload)
+		return s.preloadVersion(ctx, *command.Preload)
 	}
 	if command.IsReadOnly {
 		_ = s.flushAuditLog() // the status reports a failure

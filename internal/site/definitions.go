@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -136,7 +135,6 @@ func (s *site) addSections(ctx context.Context, active *definitions.Loaded) erro
 		return fmt.Errorf("add the sections of network version 4 to evidence version %d: %w", s.loaded.Number(), err)
 	}
 	s.loaded = rebuilt
-	debug.FreeOSMemory()
 	return nil
 }
 
@@ -147,10 +145,7 @@ func (s *site) rebuildVersion(ctx context.Context, set *definitions.Set, require
 			s.logger.Warn("the vocabulary does not read every imported finding", "evidence_version", prepared.Number(), "warning", warning)
 		}
 	}
-	if prepared != s.loaded {
-		s.loaded = prepared
-		debug.FreeOSMemory()
-	}
+	s.loaded = prepared
 	if errors.Is(err, disclosure.ErrUnknownTherapies) {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	} else if err != nil {

@@ -51,6 +51,7 @@ const (
 var testDefinition = sync.OnceValue(definition.DefaultDefinition)
 
 func TestMain(m *testing.M) {
+	exitIfWorker()
 	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()
 	browser.Stop()
@@ -87,6 +88,8 @@ type testNetwork struct {
 	uptime *atomic.Int64
 	// clockOffset, if set, is added to the wall clock of the sites that start later.
 	clockOffset *atomic.Int64
+	// workerArguments, if set, starts a worker for every task of the sites that start later.
+	workerArguments []string
 	// maySiteFail accepts an error of Run, after which launchSite can return nil.
 	maySiteFail bool
 	// output holds every payload and log line that the site emitted.
@@ -373,6 +376,9 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 			}
 			if uptime := n.uptime; uptime != nil {
 				started.getUptime = func() time.Duration { return time.Duration(uptime.Load()) }
+			}
+			if n.workerArguments != nil {
+				return started.versions.UseWorkers(versions.WorkerOptions{Arguments: n.workerArguments}, n.network, runAtLowPriority)
 			}
 			return nil
 		})

@@ -12,7 +12,7 @@ func (s *site) startOfficerPage(ctx context.Context) error {
 		return nil
 	}
 	serve, err := officerpage.Listen(ctx, officerpage.Options{
-		Site: s.cfg, Logger: s.logger, GetVersion: s.reconciled.Load, GetTime: s.getTime, ActionTimeout: officerpage.DefaultActionTimeout,
+		Site: s.cfg, Versions: s.versions, Logger: s.logger, GetVersion: s.reconciled.Load, GetTime: s.getTime, ActionTimeout: officerpage.DefaultActionTimeout,
 		GetCancerTypeName: func(code string) string { return s.definitions.Load().Active.Vocabulary.GetCancerTypeName(code) },
 	})
 	if err == nil {

@@ -29,6 +29,7 @@ import (
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/officerpage"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -264,7 +265,8 @@ func TestSlowActionContinuesAndReportsLater(t *testing.T) {
 		conn.Close()
 		t.Fatal("a site without officer_page listens")
 	}
-	go require.Value(officerpage.Listen(t.Context(), officerpage.Options{Site: &pageConfig, Logger: slog.New(slog.DiscardHandler), GetTime: time.Now}))()
+	options := officerpage.Options{Site: &pageConfig, Versions: require.Value(versions.NewStore(n.cfg, nil)), Logger: slog.New(slog.DiscardHandler), GetTime: time.Now}
+	go require.Value(officerpage.Listen(t.Context(), options))()
 	c := n.signIn(newOfficer(), "Answering queries")
 	storeResumed := make(chan struct{})
 	n.interceptCall.Store(new(func(_ string, _ transport.Call, _ []byte, execute func()) {

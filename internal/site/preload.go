@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -25,12 +26,12 @@ type preloadedVersion struct {
 }
 
 // preloadVersion serves control.Command.Preload. It does not take reconcileMutex, so it delays no command of the officer.
-func (s *site) preloadVersion(name control.VersionName) error {
+func (s *site) preloadVersion(ctx context.Context, name control.VersionName) error {
 	s.preloaded.Store(nil)
 	if cache := s.current.Load(); cache == nil || cache.isPaused {
 		return errors.New("the site would not publish the version at once")
 	}
-	version, err := s.versions.OpenWithAnyDefinition(name.Number)
+	version, err := s.versions.OpenForServing(name.Number)
 	if err != nil {
 		return err
 	}
@@ -39,7 +40,7 @@ func (s *site) preloadVersion(name control.VersionName) error {
 		return errors.New("the network no longer has the version's definition")
 	}
 	preloaded := &preloadedVersion{name: name, version: version, catalogKey: s.readCatalogKey()}
-	if preloaded.bounds, preloaded.sketch, err = s.getCatalog(definition, version, preloaded.catalogKey); err != nil {
+	if preloaded.bounds, preloaded.sketch, err = s.getCatalog(ctx, definition, version, preloaded.catalogKey); err != nil {
 		return err
 	}
 	s.preloaded.Store(preloaded)

@@ -23,6 +23,9 @@ import (
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
 
+// workerDeferralTimeout bounds how long the queries that need a site get 503 while it cannot apply its settings. It then counts as offline.
+const workerDeferralTimeout = 2 * time.Minute
+
 // errPreparingEvidence is the site's problem from the recovery of its budget to the end of that reconciliation.
 var errPreparingEvidence = errors.New("the site is rebuilding or registering its evidence version")
 
@@ -114,7 +117,7 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	}
 	// After any other error the registered version keeps serving, unless it breaks the settings.
 	switch mustNotAnswer := s.isSuspended.Load() || s.isOutdated(s.current.Load()); {
-	case mustNotAnswer && isUnanswered(err):
+	case mustNotAnswer && (isUnanswered(err) || s.isAwaitingWorker(err)):
 		s.suspendAnswering()
 	case mustNotAnswer:
 		s.stopAnswering(ctx)
@@ -125,9 +128,25 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	if s.loaded != nil {
 		s.loadedHead.Store(new(s.loaded.Head))
 	}
-	s.reconciled.Store(s.loaded)
+	if s.reconciled.Swap(s.loaded) != s.loaded {
+		go debug.FreeOSMemory() // It releases the version that s.loaded has replaced.
+	}
+	if err == nil {
+		s.workerFailedAt = time.Time{}
+	}
 	s.view.Store(&siteView{s.view.Load().settings, err})
 	return err
+}
+
+// isAwaitingWorker reports whether err is the failure of a worker, for which the site has not yet deferred requests for workerDeferralTimeout.
+func (s *site) isAwaitingWorker(err error) bool {
+	if !errors.Is(err, versions.ErrWorkerFailed) {
+		return false
+	}
+	if s.workerFailedAt.IsZero() {
+		s.workerFailedAt = s.getTime()
+	}
+	return s.getTime().Sub(s.workerFailedAt) < workerDeferralTimeout
 }
 
 // suspendAnswering defers every request until the next serveVersion or stopAnswering. The site keeps its

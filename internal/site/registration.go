@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/pki"
@@ -72,7 +71,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 			return err
 		}
 	} else if canServe && !request.HasLeft {
-		request.BoundExcess = s.getBoundExcess(&registered)
+		request.BoundExcess = s.getBoundExcess(ctx, &registered)
 	}
 	if canServe && !request.HasLeft && request.EvidenceVersion > 0 {
 		request.BoundExcess = addImportExcess(request.BoundExcess, s.loaded)
@@ -119,19 +118,25 @@ func addImportExcess(excess int32, loaded *versions.Loaded) int32 {
 
 // boundExcess is a result of versions.Store.ComputeBoundExcess, which takes as long as the build of a catalog.
 type boundExcess struct {
-	loaded           *versions.Loaded
+	name             control.VersionName
+	hasPaired        bool
 	registeredNumber uint64
 	patientCount     int32
 }
 
 // getBoundExcess returns what a paused site registers in place of the catalog of s.loaded.
-func (s *site) getBoundExcess(registered *wire.Registration) int32 {
+func (s *site) getBoundExcess(ctx context.Context, registered *wire.Registration) int32 {
 	if registered.EvidenceVersion == 0 || registered.EvidenceVersion == s.loaded.Number() {
 		return 0
 	}
-	if s.excess.loaded != s.loaded || s.excess.registeredNumber != registered.EvidenceVersion {
-		s.excess = boundExcess{s.loaded, registered.EvidenceVersion, s.versions.ComputeBoundExcess(s.loaded, registered, s.readCatalogKey())}
-		debug.FreeOSMemory()
+	excess := boundExcess{s.loaded.Head.GetName(), s.loaded.Paired != nil, registered.EvidenceVersion, s.excess.patientCount}
+	if excess != s.excess {
+		var err error
+		if excess.patientCount, err = s.versions.RunBoundExcessTask(ctx, s.loaded, registered, s.readCatalogKey()); err != nil {
+			s.logger.Warn("the paused site registers an unknown bound; the next reconciliation retries", "error", err)
+			return evidence.UnknownBound
+		}
+		s.excess = excess
 	}
 	return s.excess.patientCount
 }

@@ -107,19 +107,21 @@ type site struct {
 	isRegistrationInDoubt bool
 	excess                boundExcess
 	witness               pauseWitness
-	allowanceClock        control.AllowanceClock
+	// workerFailedAt is zero, or the time since which failed workers keep the site from applying its settings.
+	workerFailedAt time.Time
+	allowanceClock control.AllowanceClock
 }
 
 // Run serves the site until ctx is done. Every start is a recovery: the site
 // answers only after it has compared its disk with the store.
-func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
-	return RunWithTransport(ctx, cfg, runtime, func(RequestFunc) error { return nil })
+func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime, workers versions.WorkerOptions) error {
+	return run(ctx, cfg, runtime, func(s *site) error { return s.versions.UseWorkers(workers, runtime.Network, runAtLowPriority) })
 }
 
 // RequestFunc answers request at once, later or never. It does not block, and does not retain request.
 type RequestFunc func(writer ReplyWriter, request *wire.Request)
 
-// RunWithTransport is Run with a further source of requests, for benchmarks/alternatives.
+// RunWithTransport is Run with a further source of requests and no workers, for benchmarks/alternatives.
 func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtime, startTransport func(RequestFunc) error) error {
 	return run(ctx, cfg, runtime, func(s *site) error { return startTransport(s.answerRequest) })
 }

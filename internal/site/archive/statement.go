@@ -23,33 +23,36 @@ const maxClockOffset = 24 * time.Hour
 type StatementSource struct {
 	DataDirectory string
 	Versions      *versions.Store
+	// FindServed, if set, returns the evidence version with number if the site has it in memory, or nil.
+	FindServed func(number uint64) *disclosure.Version
 	// IsAuditCurrent is that of control.Status.
 	IsAuditCurrent bool
 }
 
 // loggedPart identifies a row of a packet.
 type loggedPart struct {
-	id      evidence.ReleaseID
-	section string
+	ID      evidence.ReleaseID
+	Section string
 }
 
 // loggedSends is the rows of one query under one evidence version.
 type loggedSends struct {
-	// timesByID is keyed by the release of the totals, which is the profile's packet or an earlier, paid state of it.
-	timesByID    map[evidence.ReleaseID][]int64
-	countsByPart map[loggedPart]int
+	EvidenceVersion uint64
+	ProfileKey      string
+	// TimesByID is keyed by the release of the totals, which is the profile's packet or an earlier, paid state of it.
+	TimesByID    map[evidence.ReleaseID][]int64
+	CountsByPart map[loggedPart]int
 }
 
 // BuildStatement reads the whole audit log. The caller sets ReceivedAt.
 func (s StatementSource) BuildStatement(ctx context.Context, request wire.AttestationRequest) (*attestation.Statement, error) {
-	asked, err := profile.ParseKey(request.ProfileKey)
-	if err != nil {
+	if _, err := profile.ParseKey(request.ProfileKey); err != nil {
 		return nil, err
 	}
 	statement, sendsByVersion := &attestation.Statement{Request: request}, map[uint64]*loggedSends{}
 	createdAt := time.Unix(request.CreatedAt, 0)
 	period := AuditFilter{Since: createdAt.Add(-maxClockOffset), Until: createdAt.Add(maxClockOffset)}
-	_, err = readAuditEvents(s.DataDirectory, s.IsAuditCurrent, func(event *audit.Event) error {
+	_, err := readAuditEvents(s.DataDirectory, s.IsAuditCurrent, func(event *audit.Event) error {
 		switch {
 		case event.Kind == audit.KindGap && period.overlapsPeriod(event.MissingSince, event.Time):
 			statement.Gaps = append(statement.Gaps, attestation.Period{Start: event.MissingSince.Unix(), End: event.Time.Unix()})
@@ -62,12 +65,12 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 			return ctx.Err()
 		}
 		if sendsByVersion[event.EvidenceVersion] == nil {
-			sendsByVersion[event.EvidenceVersion] = &loggedSends{timesByID: map[evidence.ReleaseID][]int64{}, countsByPart: map[loggedPart]int{}}
+			sendsByVersion[event.EvidenceVersion] = &loggedSends{event.EvidenceVersion, request.ProfileKey, map[evidence.ReleaseID][]int64{}, map[loggedPart]int{}}
 		}
 		sends := sendsByVersion[event.EvidenceVersion]
-		sends.countsByPart[loggedPart{event.ID, event.Section}]++
+		sends.CountsByPart[loggedPart{event.ID, event.Section}]++
 		if event.Section == "" {
-			sends.timesByID[event.ID] = append(sends.timesByID[event.ID], event.Time.Unix())
+			sends.TimesByID[event.ID] = append(sends.TimesByID[event.ID], event.Time.Unix())
 		}
 		return nil
 	})
@@ -78,22 +81,49 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 		statement.SwitchTimes, statement.RefusalTimes = nil, nil
 	}
 	for _, number := range slices.Sorted(maps.Keys(sendsByVersion)) {
-		sends := sendsByVersion[number]
-		version, err := s.Versions.OpenWithAnyDefinition(number)
-		if err != nil && !disclosure.IsLost(err) {
+		packets, err := s.recomputePackets(ctx, sendsByVersion[number])
+		if err != nil {
 			return nil, err
 		}
-		for _, id := range slices.SortedFunc(maps.Keys(sends.timesByID), func(a, b evidence.ReleaseID) int { return bytes.Compare(a[:], b[:]) }) {
-			statement.Packets = append(statement.Packets, describeSends(version, asked, id, sends))
-		}
+		statement.Packets = append(statement.Packets, packets...)
 	}
 	return statement, nil
 }
 
+var packetsTask = versions.NewTask("recompute the packets of an earlier evidence version",
+	func(_ context.Context, store *versions.Store, sends *loggedSends) ([]attestation.SentPacket, error) {
+		version, err := store.OpenWithAnyDefinition(sends.EvidenceVersion)
+		if err != nil && !disclosure.IsLost(err) {
+			return nil, err
+		}
+		return sends.listPackets(version)
+	})
+
+func (s StatementSource) recomputePackets(ctx context.Context, sends *loggedSends) ([]attestation.SentPacket, error) {
+	if s.FindServed != nil {
+		if served := s.FindServed(sends.EvidenceVersion); served != nil {
+			return sends.listPackets(served)
+		}
+	}
+	return packetsTask.Run(ctx, s.Versions, sends)
+}
+
+// listPackets returns the result of describeSends for each release, sorted by id.
+func (l *loggedSends) listPackets(version *disclosure.Version) (packets []attestation.SentPacket, _ error) {
+	asked, err := profile.ParseKey(l.ProfileKey)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(l.TimesByID), func(a, b evidence.ReleaseID) int { return bytes.Compare(a[:], b[:]) }) {
+		packets = append(packets, describeSends(version, asked, id, l))
+	}
+	return packets, nil
+}
+
 // describeSends recomputes the packet, because the log holds only its release ids. version is nil if it is lost.
 func describeSends(version *disclosure.Version, asked profile.Profile, id evidence.ReleaseID, sends *loggedSends) attestation.SentPacket {
-	sendCount := len(sends.timesByID[id])
-	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.timesByID[id])}
+	sendCount := len(sends.TimesByID[id])
+	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.TimesByID[id])}
 	if version == nil {
 		return sent
 	}
@@ -110,7 +140,7 @@ func describeSends(version *disclosure.Version, asked profile.Profile, id eviden
 	// A section was sent as often as each of its parts.
 	earlierCount, blocksCount := sendCount, sendCount
 	for _, part := range scratch.ListParts() {
-		count := sends.countsByPart[loggedPart{part.ID, string(part.AppendName(nil))}]
+		count := sends.CountsByPart[loggedPart{part.ID, string(part.AppendName(nil))}]
 		if part.Kind == disclosure.PartEarlier {
 			earlierCount = min(earlierCount, count)
 		} else {

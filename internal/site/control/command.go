@@ -45,6 +45,8 @@ type Command struct {
 	// Preload names an evidence file that an import has written but not committed. The site loads it and builds its
 	// catalog, and publishes nothing. Send it with IsReadOnly, because an earlier release ignores it.
 	Preload *VersionName
+	// RunnerVersion is the sender's release if it runs the site's tasks (OfferRunner). SendCommand sets it.
+	RunnerVersion string
 	// Actor names the sender in the audit log. SendCommand sets it.
 	Actor string
 }

@@ -35,6 +35,8 @@ var ErrUnreachable = errors.New("a process uses data_dir but accepts no command;
 type commandResult struct {
 	Status Status
 	Error  string
+	// Task is set in a message that precedes the result. The sender responds with the output of its TaskRunner, or null.
+	Task []byte `json:",omitempty"`
 }
 
 // SendCommand has the running site carry out command. If it returns nil, the
@@ -47,10 +49,7 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	command.Actor = selectActor(ctx)
-	var result commandResult
-	if err = json.NewEncoder(conn).Encode(command); err == nil {
-		err = json.NewDecoder(conn).Decode(&result)
-	}
+	result, err := exchangeCommand(ctx, conn, command)
 	if err != nil {
 		return Status{}, fmt.Errorf("the site did not confirm the command: %w", err)
 	}
@@ -111,8 +110,9 @@ func serveConnection(ctx context.Context, conn *net.UnixConn, logger *slog.Logge
 		logger.Warn("command rejected", "error", err)
 		return
 	}
+	_ = conn.SetReadDeadline(time.Time{})
 	var result commandResult
-	if result.Status, err = handle(ctx, &command); err != nil {
+	if result.Status, err = handle(withSenderRunner(ctx, conn, &command), &command); err != nil {
 		result.Error = err.Error()
 	}
 	_ = json.NewEncoder(conn).Encode(result)

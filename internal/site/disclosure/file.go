@@ -119,8 +119,8 @@ type buildState struct {
 	isArchived bool
 }
 
-// fileIdentity is a hash of the plaintext of an evidence file.
-type fileIdentity uint64
+// FileIdentity is a hash of the plaintext of an evidence file.
+type FileIdentity uint64
 
 func (s *storedVersion) isWithdrawn(pseudonym uint64) bool {
 	return containsSorted(s.Withdrawn, pseudonym)
@@ -151,7 +151,7 @@ func (v *Version) MoveToFile(path string) (*Version, error) {
 		return nil, fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
 	moved := *v
-	moved.loadBuildState = newBuildStateLoader(path, v.key, fileIdentity(hash.Sum64()))
+	moved.attachFile(path, FileIdentity(hash.Sum64()))
 	return &moved, nil
 }
 
@@ -219,15 +219,20 @@ func Open(path string, key []byte) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	version.loadBuildState = newBuildStateLoader(path, version.key, identity)
+	version.attachFile(path, identity)
 	return version, nil
 }
 
-func newBuildStateLoader(path string, key []byte, identity fileIdentity) func(needsHistory bool) (buildState, error) {
-	return func(needsHistory bool) (buildState, error) { return readBuildState(path, key, identity, needsHistory) }
+func (v *Version) attachFile(path string, identity FileIdentity) {
+	key := v.key
+	v.fileIdentity = identity
+	v.loadBuildState = func(needsHistory bool) (buildState, error) { return readBuildState(path, key, identity, needsHistory) }
 }
 
-func readBuildState(path string, key []byte, expectedIdentity fileIdentity, needsHistory bool) (buildState, error) {
+// GetFileIdentity returns that of the file that the version was opened from or moved to, or 0.
+func (v *Version) GetFileIdentity() FileIdentity { return v.fileIdentity }
+
+func readBuildState(path string, key []byte, expectedIdentity FileIdentity, needsHistory bool) (buildState, error) {
 	var state buildState
 	identity, err := readFile(path, key, func(values io.Reader, header string) error {
 		state.isArchived = header == archivedHeader
@@ -277,7 +282,7 @@ func ArchiveFile(path string, key []byte) error {
 var errSkipFile = errors.New("the file is not needed")
 
 // readFile passes the header and the gob stream of an evidence file to decode, and verifies the whole file.
-func readFile(path string, key []byte, decode func(values io.Reader, header string) error) (identity fileIdentity, err error) {
+func readFile(path string, key []byte, decode func(values io.Reader, header string) error) (identity FileIdentity, err error) {
 	err = durable.ReadChecked(path, func(file *durable.CheckedFile) error {
 		identity, err = decodeContent(io.NewSectionReader(file, 0, file.Size()), key, decode)
 		return err
@@ -291,12 +296,12 @@ func VerifyContent(content *io.SectionReader, key []byte) error {
 	return err
 }
 
-func decodeContent(content *io.SectionReader, key []byte, decode func(values io.Reader, header string) error) (_ fileIdentity, err error) {
+func decodeContent(content *io.SectionReader, key []byte, decode func(values io.Reader, header string) error) (_ FileIdentity, err error) {
 	plaintext := content
 	if !hasHeader(content, format2Header) {
 		plaintext, err = encryption.NewReaderAt(content, content.Size(), encryption.DeriveKey(key, encryptionPurpose))
 	}
-	var identity fileIdentity
+	var identity FileIdentity
 	if errors.Is(err, encryption.ErrWrongKey) {
 		return identity, fmt.Errorf("%w: %w", ErrKeyChanged, err)
 	} else if err == nil {
@@ -308,7 +313,7 @@ func decodeContent(content *io.SectionReader, key []byte, decode func(values io.
 	return identity, nil
 }
 
-func decodePlaintext(plaintext *io.SectionReader, decode func(values io.Reader, header string) error) (fileIdentity, error) {
+func decodePlaintext(plaintext *io.SectionReader, decode func(values io.Reader, header string) error) (FileIdentity, error) {
 	headers := []string{fileHeader, archivedHeader, format4Header, format3Header, format2Header}
 	index := slices.IndexFunc(headers, func(header string) bool { return hasHeader(plaintext, header) })
 	if index < 0 {
@@ -332,7 +337,7 @@ func decodePlaintext(plaintext *io.SectionReader, decode func(values io.Reader, 
 		return 0, err
 	}
 	_, err := io.Copy(io.Discard, stream) // authenticates the rest
-	return fileIdentity(hash.Sum64()), err
+	return FileIdentity(hash.Sum64()), err
 }
 
 func hasHeader(file io.ReaderAt, expected string) bool {

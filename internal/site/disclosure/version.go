@@ -49,6 +49,7 @@ type Version struct {
 	courseCount    int
 	// abstentionReasons is indexed by endpoint.
 	abstentionReasons [profile.EndpointCount]evidence.Reason
+	fileIdentity      FileIdentity
 	// loadBuildState reads from the file of an opened Version, because serving does not need its result.
 	// Without needsHistory it can omit the retired releases, which outgrow the rest of the file within a year.
 	loadBuildState func(needsHistory bool) (buildState, error)

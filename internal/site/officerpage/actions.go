@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -95,8 +94,7 @@ func (p *page) withdrawPatients(ctx context.Context, form url.Values) (control.S
 	}
 	p.withdrawalMutex.Lock()
 	defer p.withdrawalMutex.Unlock()
-	defer debug.FreeOSMemory() // Withdraw opens evidence versions.
-	return versions.Withdraw(ctx, p.Site, patientIDs, form.Has("allow_unknown"))
+	return p.Versions.WithdrawPatients(ctx, patientIDs, form.Has("allow_unknown"))
 }
 
 func parsePoints(form url.Values, field string) (*uint64, error) {

@@ -47,6 +47,7 @@ type Options struct {
 	GetTime           func() time.Time
 	// GetVersion returns the newest evidence version in the site's memory, or nil.
 	GetVersion func() *versions.Loaded
+	Versions   *versions.Store
 	// ActionTimeout is how long a form's response waits for its action, which then continues.
 	ActionTimeout time.Duration
 }

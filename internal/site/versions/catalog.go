@@ -2,6 +2,7 @@ package versions
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -16,13 +17,36 @@ import (
 	"tolvera.example/oncopool/internal/site/refresh"
 )
 
-// BuildCatalog returns what the site registers with a version that it can serve. catalogKey may be nil.
-func (v *Store) BuildCatalog(version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
-	sketch, err := v.ComputeSketch(version, catalogKey)
+type catalogInput struct {
+	File       fileReference
+	CatalogKey []byte
+}
+
+type catalogResult struct {
+	EncodedBounds []byte
+	Sketches      duplicates.Sketches
+}
+
+var catalogTask = NewTask("build the catalog", func(_ context.Context, v *Store, input catalogInput) (catalogResult, error) {
+	version, err := v.openReference(input.File)
 	if err != nil {
-		return nil, sketch, err
+		return catalogResult{}, err
 	}
-	return version.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), sketch, nil
+	sketches, err := v.ComputeSketch(version, input.CatalogKey)
+	if err != nil {
+		return catalogResult{}, err
+	}
+	return catalogResult{version.BuildBounds(v.definition.Vocabulary, input.CatalogKey, evidence.MaxTableKeyCount).Encode(), sketches}, nil
+})
+
+// BuildCatalog returns what the site registers with a version that v has opened. catalogKey may be nil.
+func (v *Store) BuildCatalog(ctx context.Context, version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
+	result, err := catalogTask.Run(ctx, v, catalogInput{newFileReference(version), catalogKey})
+	if err != nil {
+		return nil, duplicates.Sketches{}, err
+	}
+	bounds, err := evidence.DecodeBounds(result.EncodedBounds)
+	return bounds, result.Sketches, err
 }
 
 // ComputeSketch returns the sketches of BuildCatalog alone.

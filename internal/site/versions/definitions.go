@@ -38,7 +38,7 @@ func readDefinitions(cfg *config.Site, configured *definition.Definition) (*defi
 
 // WithDefinition returns a store that builds versions and catalogs under definition.
 func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
-	return &Store{v.cfg, definition.Definition, definition.Key, definition.Encoded, func() string { return definition.HexDigest }, v.Secret}
+	return &Store{v.cfg, definition.Definition, definition.Key, definition.Encoded, func() string { return definition.HexDigest }, v.Secret, v.workers}
 }
 
 // Prepare returns loaded, or a successor, that serves required under the current settings, and no
@@ -48,7 +48,7 @@ func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Se
 	loaded, err := v.updatePair(loaded, current, set)
 	// Two definitions that differ only in names have one id, so one version serves both, with the names of the active one.
 	hasOtherNames := required == set.Active && loaded.HasOtherNames(required.Definition)
-	if err != nil || loaded.Paired != nil || builder.CanServe(loaded, current) && !hasOtherNames {
+	if err != nil || loaded.Paired != nil || builder.canServe(loaded, current.ComputeRules(v.cfg)) && !hasOtherNames {
 		return loaded, err
 	}
 	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)

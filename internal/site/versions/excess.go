@@ -1,6 +1,8 @@
 package versions
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -8,6 +10,26 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
+
+type excessInput struct {
+	File, PairedFile fileReference
+	Registered       *wire.Registration
+	CatalogKey       []byte
+}
+
+var excessTask = NewTask("compare the evidence with the registered catalog", func(_ context.Context, v *Store, input excessInput) (int32, error) {
+	version, versionErr := v.openReference(input.File)
+	paired, pairedErr := v.openReference(input.PairedFile)
+	if err := errors.Join(versionErr, pairedErr); err != nil {
+		return 0, err
+	}
+	return v.ComputeBoundExcess(&Loaded{Version: version, Paired: paired}, input.Registered, input.CatalogKey), nil
+})
+
+// RunBoundExcessTask is ComputeBoundExcess as a Task, for versions that v has opened.
+func (v *Store) RunBoundExcessTask(ctx context.Context, loaded *Loaded, registered *wire.Registration, catalogKey []byte) (int32, error) {
+	return excessTask.Run(ctx, v, excessInput{newFileReference(loaded.Version), newFileReference(loaded.Paired), registered, catalogKey})
+}
 
 // ComputeBoundExcess returns the wire.Registration.BoundExcess of loaded over the catalogs of registered, rounded
 // up as the coarse catalog's counts are. catalogKey may be nil.

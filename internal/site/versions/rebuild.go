@@ -35,26 +35,62 @@ func (v *Store) readDefinitionFiles() []byte {
 	return nil
 }
 
+// rebuildInput holds the arguments of applyRebuild. For rebuildTask, Rebuild.Withdrawn has all withdrawn pseudonyms.
+type rebuildInput struct {
+	Rebuild      Rebuild
+	EncodedFiles []byte
+}
+
+var (
+	rebuildTask = NewTask("rebuild the evidence", func(ctx context.Context, v *Store, input rebuildInput) (Head, error) {
+		return v.replaceNewest(ctx, func(head Head) (*Loaded, error) { return v.applySettings(head, input) })
+	})
+	repeatTask = NewTask("repeat a rebuild of the evidence", func(ctx context.Context, v *Store, input rebuildInput) (Head, error) {
+		return v.replaceNewest(ctx, func(head Head) (*Loaded, error) { return v.applyLoggedRebuild(head, input) })
+	})
+)
+
 // rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
 func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
-	return v.replaceNewest(ctx, loaded, func(previous *Loaded) (*Loaded, error) {
-		if v.CanServe(previous, current) && !previous.NeedsSections() && !previous.HasOtherNames(v.definition) { // an import applied them first
-			return previous, nil
-		}
-		withdrawn := slices.DeleteFunc(slices.Clone(current.Withdrawn), func(pseudonym uint64) bool {
-			_, isExcluded := slices.BinarySearch(previous.ListWithdrawn(), pseudonym)
-			return isExcluded
-		})
-		rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}
-		rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
-		reverted, err := v.findRevertedVersion(&previous.Head, rebuild.Rules)
-		if err != nil {
-			return nil, err
-		} else if reverted != nil {
-			rebuild.RevertedNumber = reverted.Number()
-		}
-		return v.applyRebuild(previous, reverted, rebuild, v.readDefinitionFiles())
+	rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: current.Withdrawn, FileFormat: disclosure.FileFormat}
+	rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
+	head, err := rebuildTask.Run(ctx, v, rebuildInput{rebuild, v.readDefinitionFiles()})
+	if err != nil {
+		return nil, err
+	}
+	return v.openSuccessor(loaded, head)
+}
+
+// openSuccessor opens the version of head, and pairs it with loaded if that is its Head.PairedNumber.
+func (v *Store) openSuccessor(loaded *Loaded, head Head) (*Loaded, error) {
+	if head.GetName() == loaded.Head.GetName() {
+		return loaded, nil
+	}
+	opened, err := v.Open(head)
+	if err == nil && head.PairedNumber == loaded.Number() && head.IsDescendantOf(loaded.Head.GetName()) {
+		opened.Paired = loaded.Version
+	}
+	return opened, err
+}
+
+// applySettings commits the successor of head, unless an import has applied input first.
+func (v *Store) applySettings(head Head, input rebuildInput) (*Loaded, error) {
+	rebuild := input.Rebuild
+	previous, err := v.Open(head)
+	if err != nil || v.canServe(previous, rebuild.Rules) && !previous.NeedsSections() && !previous.HasOtherNames(v.definition) {
+		return previous, err
+	}
+	rebuild.Withdrawn = slices.DeleteFunc(slices.Clone(rebuild.Withdrawn), func(pseudonym uint64) bool {
+		_, isExcluded := slices.BinarySearch(previous.ListWithdrawn(), pseudonym)
+		return isExcluded
 	})
+	reverted, err := v.findRevertedVersion(&previous.Head, rebuild.Rules)
+	if err != nil {
+		return nil, err
+	} else if reverted != nil {
+		rebuild.RevertedNumber = reverted.Number()
+	}
+	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
 }
 
 // findRevertedVersion returns the disclosure.BuildInput.Reverted of a successor of head under rules, or nil. Without a lost one, the rebuild only charges more.
@@ -85,22 +121,22 @@ func hasRules(version *disclosure.Version, rules control.BuildRules) bool {
 	return control.NewBuildRules(policy.Floor, policy.NoiseVariance, version.ListWithdrawn()) == rules
 }
 
-// replaceNewest calls build with the newest version on disk, under the import lock. If that
-// is loaded, it is not read again, since a second copy would raise the peak memory.
-func (v *Store) replaceNewest(ctx context.Context, loaded *Loaded, build func(previous *Loaded) (*Loaded, error)) (*Loaded, error) {
+// replaceNewest calls build with the head on disk, under the import lock, and returns the head of its result.
+func (v *Store) replaceNewest(ctx context.Context, build func(Head) (*Loaded, error)) (Head, error) {
 	lock, err := LockImports(ctx, v.cfg)
 	if err != nil {
-		return nil, err
+		return Head{}, err
 	}
 	defer lock.Close()
 	head, err := v.ReadHead()
-	if err == nil && loaded.Head.GetName() != head.GetName() {
-		loaded, err = v.Open(head)
-	}
 	if err != nil {
-		return nil, err
+		return Head{}, err
 	}
-	return build(loaded)
+	built, err := build(head)
+	if err != nil {
+		return Head{}, err
+	}
+	return built.Head, nil
 }
 
 // applyRebuild commits the successor of previous. If rebuild has a name, the result must have the same one.
@@ -132,11 +168,7 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 		head.PairedNumber = previous.Number()
 	}
 	head.addRebuild(rebuild, encodedFiles)
-	rebuilt, err := v.commit(head, name, version, rebuild.Rules)
-	if err == nil && head.PairedNumber != 0 {
-		rebuilt.Paired = previous.Version
-	}
-	return rebuilt, err
+	return v.commit(head, name, version, rebuild.Rules)
 }
 
 // RepeatRebuild commits and returns the first version of log that loaded lacks. If loaded has other rebuilds of
@@ -158,20 +190,31 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 	if err != nil {
 		return nil, err
 	}
-	return v.replaceNewest(ctx, loaded, func(previous *Loaded) (*Loaded, error) {
-		if previous.Number() >= rebuild.Name.Number {
-			if previous, err = v.openParent(previous.Head, rebuild.Name.Number-1); err != nil {
-				return nil, err
-			}
+	head, err := repeatTask.Run(ctx, v.WithDefinition(resolved.Active), rebuildInput{rebuild, encodedFiles})
+	if err != nil {
+		return nil, err
+	}
+	return v.openSuccessor(loaded, head)
+}
+
+// applyLoggedRebuild commits the version that input names.
+func (v *Store) applyLoggedRebuild(head Head, input rebuildInput) (previous *Loaded, err error) {
+	rebuild := input.Rebuild
+	if head.GetName().Number >= rebuild.Name.Number {
+		previous, err = v.openParent(head, rebuild.Name.Number-1)
+	} else {
+		previous, err = v.Open(head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var reverted *disclosure.Version
+	if rebuild.RevertedNumber != 0 {
+		if reverted, err = v.openUnlessLost(rebuild.RevertedNumber); reverted == nil {
+			return nil, cmp.Or(err, ErrNotReproducible)
 		}
-		var reverted *disclosure.Version
-		if rebuild.RevertedNumber != 0 {
-			if reverted, err = v.openUnlessLost(rebuild.RevertedNumber); reverted == nil {
-				return nil, cmp.Or(err, ErrNotReproducible)
-			}
-		}
-		return v.WithDefinition(resolved.Active).applyRebuild(previous, reverted, rebuild, encodedFiles)
-	})
+	}
+	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
 }
 
 // openParent returns version number with the head that it had, if only rebuilds follow it in head.

@@ -76,6 +76,13 @@ func (h *Head) GetName() control.VersionName {
 	return h.Lineage[len(h.Lineage)-1]
 }
 
+func (h *Head) getNextNumber() (number uint64) {
+	for _, name := range h.Lineage {
+		number = max(number, name.Number)
+	}
+	return number + 1
+}
+
 // GetLastImport returns the name of the newest import in the lineage, or the zero name if the head records none.
 func (h *Head) GetLastImport() control.VersionName {
 	for _, name := range slices.Backward(h.Lineage) {
@@ -110,12 +117,14 @@ type Store struct {
 	// getDefinitionDigest caches definition.Digest.
 	getDefinitionDigest func() string
 	Secret              []byte
+	// workers is nil if tasks run in this process.
+	workers *workers
 }
 
 // NewStore reads the site's secret. definition may be nil if no version is opened for serving.
 func NewStore(cfg *config.Site, definition *definition.Definition) (*Store, error) {
 	secret, err := cfg.ReadSecret()
-	return &Store{cfg, definition, wire.DefinitionKey{}, nil, sync.OnceValue(definition.Digest), secret}, err
+	return &Store{cfg: cfg, definition: definition, getDefinitionDigest: sync.OnceValue(definition.Digest), Secret: secret}, err
 }
 
 func (v *Store) getPath(number uint64) string {
@@ -127,18 +136,24 @@ func (v *Store) ReadHead() (Head, error) {
 	return datadir.ReadStateFile[Head](filepath.Join(v.cfg.DataDir, datadir.HeadFileName))
 }
 
-// CanServe reports whether loaded was built under the network's definition and the current settings.
-func (v *Store) CanServe(loaded *Loaded, current *control.Settings) bool {
-	return loaded.CanServe(v.getDefinitionDigest()) && loaded.Head.Rules == current.ComputeRules(v.cfg)
+// canServe reports whether loaded was built under the definition of v and rules.
+func (v *Store) canServe(loaded *Loaded, rules control.BuildRules) bool {
+	return loaded.CanServe(v.getDefinitionDigest()) && loaded.Head.Rules == rules
 }
 
-// Open loads the version of head. It needs a rebuild unless CanServe allows it.
+// Open loads the version of head. It needs a rebuild unless it has the current definition and settings.
 func (v *Store) Open(head Head) (*Loaded, error) {
-	version, err := v.OpenWithAnyDefinition(head.GetName().Number)
+	version, err := v.OpenForServing(head.GetName().Number)
 	if err != nil {
 		return nil, err
 	}
 	return &Loaded{Version: version, Head: head}, nil
+}
+
+// OpenForServing is OpenWithAnyDefinition with less garbage on the heap, which may also hold the version that this one replaces.
+func (v *Store) OpenForServing(number uint64) (*disclosure.Version, error) {
+	defer lowerGCPercent()()
+	return v.OpenWithAnyDefinition(number)
 }
 
 // OpenWithAnyDefinition loads a version that need not match the network's current definition.
@@ -199,15 +214,10 @@ func LockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
 
 // newBuildInput returns the input, without courses, of the version that follows head.
 func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules control.BuildRules, withdrawn []uint64) disclosure.BuildInput {
-	input := disclosure.BuildInput{
-		Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn,
+	return disclosure.BuildInput{
+		Number: head.getNextNumber(), Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn,
 		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, OpenEarlier: v.openUnlessLost,
 	}
-	for _, name := range head.Lineage {
-		input.Number = max(input.Number, name.Number)
-	}
-	input.Number++
-	return input
 }
 
 // commit makes version the successor of head. The caller holds the import lock.

@@ -44,6 +44,20 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 	if err != nil {
 		return control.Status{}, err
 	}
+	return versions.WithdrawPatients(ctx, patientIDs, allowUnknown)
+}
+
+var (
+	unknownPatientsTask = NewTask("look the patients up", func(_ context.Context, v *Store, patientIDs []string) ([]int, error) {
+		return v.FindUnknownPatients(patientIDs)
+	})
+	removedPatientsTask = NewTask("check the withdrawal", func(_ context.Context, v *Store, pseudonyms []uint64) ([]int, error) {
+		return v.findRemovedPatients(pseudonyms)
+	})
+)
+
+// WithdrawPatients is Withdraw for the site of v.
+func (v *Store) WithdrawPatients(ctx context.Context, patientIDs []string, allowUnknown bool) (control.Status, error) {
 	if len(patientIDs) == 0 || len(patientIDs) > control.MaxWithdrawnCount {
 		return control.Status{}, fmt.Errorf("%d patient ids were given, expected 1 to %d", len(patientIDs), control.MaxWithdrawnCount)
 	}
@@ -51,11 +65,11 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 	var command control.Command
 	for index, patientID := range patientIDs {
 		patientIDs[index] = NormalizePatientID(patientID)
-		command.Withdrawn = append(command.Withdrawn, disclosure.GetPseudonym(versions.Secret, patientIDs[index]))
+		command.Withdrawn = append(command.Withdrawn, disclosure.GetPseudonym(v.Secret, patientIDs[index]))
 	}
-	unknownIndexes, err := versions.FindUnknownPatients(patientIDs)
+	unknownIndexes, err := unknownPatientsTask.Run(ctx, v, patientIDs)
 	if err == nil {
-		err = versions.checkUnknownIDs(patientIDs, unknownIndexes)
+		err = v.checkUnknownIDs(ctx, patientIDs, unknownIndexes)
 	}
 	if err != nil {
 		return control.Status{}, fmt.Errorf("%w; nothing was withdrawn", err)
@@ -68,7 +82,7 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 		return control.Status{}, fmt.Errorf("%w: %s; nothing was withdrawn. Correct them, or pass --allow-unknown to exclude them from future imports",
 			ErrUnknownPatient, describeIDs(unknownIndexes, unknownProblem))
 	}
-	status, err := control.SendCommand(ctx, cfg, command)
+	status, err := control.SendCommand(ctx, v.cfg, command)
 	if len(unknownIndexes) > 0 {
 		status.Warnings = append(status.Warnings, describeIDs(unknownIndexes, unknownProblem)+". They exclude nobody until an import has exactly those ids.")
 	}
@@ -76,7 +90,7 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 		return status, err
 	}
 	// This follows the command, which waits for a running import.
-	absentIndexes, err := versions.findRemovedPatients(command.Withdrawn)
+	absentIndexes, err := removedPatientsTask.Run(ctx, v, command.Withdrawn)
 	if err != nil {
 		return status, fmt.Errorf("%w: %w", ErrMovedPatient, err)
 	}
@@ -97,7 +111,7 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 
 // checkUnknownIDs refuses an unknown id that is probably a damaged form of another one.
 // Withdrawing it would succeed and exclude nobody.
-func (v *Store) checkUnknownIDs(patientIDs []string, unknownIndexes []int) error {
+func (v *Store) checkUnknownIDs(ctx context.Context, patientIDs []string, unknownIndexes []int) error {
 	var spellings []string
 	var positions []int
 	for _, index := range unknownIndexes {
@@ -114,7 +128,10 @@ func (v *Store) checkUnknownIDs(patientIDs []string, unknownIndexes []int) error
 			spellings, positions = append(spellings, spelling), append(positions, index+1)
 		}
 	}
-	unknownSpellings, err := v.FindUnknownPatients(spellings)
+	if len(spellings) == 0 {
+		return nil
+	}
+	unknownSpellings, err := unknownPatientsTask.Run(ctx, v, spellings)
 	if err != nil {
 		return err
 	}

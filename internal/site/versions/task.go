@@ -1,0 +1,198 @@
+package versions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/disclosure"
+)
+
+// Task is work that opens evidence versions from data_dir, and so takes a multiple of the memory that serving does. A running
+// site passes it to the process of the command that caused it, or else to a worker process. See journal/site-workers.md.
+type Task[Input, Result any] struct {
+	name    string
+	execute func(context.Context, *Store, Input) (Result, error)
+}
+
+// encodedTasks maps the name of each Task to its function on an encoded input.
+var encodedTasks = map[string]func(context.Context, *Store, []byte) (any, error){}
+
+// taskErrors lists the errors that errors.Is still finds after another process has run a task.
+var taskErrors = []error{ErrNotReproducible, disclosure.ErrUnknownTherapies}
+
+// taskDecoder takes the lists and strings of any command. Its options are valid.
+var taskDecoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// NewTask registers a task, so it must initialize a package variable. Input and Result are encoded as CBOR. name completes "cannot ...".
+func NewTask[Input, Result any](name string, execute func(context.Context, *Store, Input) (Result, error)) Task[Input, Result] {
+	encodedTasks[name] = func(ctx context.Context, store *Store, encoded []byte) (any, error) {
+		var input Input
+		if err := taskDecoder.Unmarshal(encoded, &input); err != nil {
+			return nil, err
+		}
+		return execute(ctx, store, input)
+	}
+	return Task[Input, Result]{name, execute}
+}
+
+// taskRequest has what a task takes from the site's memory. The site's configuration and definition files may have changed since its start.
+type taskRequest struct {
+	Name           string
+	Input          cbor.RawMessage
+	NetworkVersion int
+	OwnDefinition  ownDefinition
+	// The remaining fields describe the definition of the Store.
+	DefinitionKey     wire.DefinitionKey
+	EncodedDefinition []byte
+	DefinitionDigest  string
+}
+
+type taskResponse struct {
+	Result cbor.RawMessage
+	Error  string
+	// ErrorIndex is -1, or an index into taskErrors.
+	ErrorIndex int
+}
+
+// taskError is the error of a task that another process ran. cause is nil or one of taskErrors.
+type taskError struct {
+	message string
+	cause   error
+}
+
+func (e taskError) Error() string { return e.message }
+
+func (e taskError) Unwrap() error { return e.cause }
+
+// Run returns the result of the task on store. It wraps ErrWorkerFailed if the process that ran it gave none.
+func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input) (result Result, err error) {
+	if store.workers == nil || store.hasSmallEvidence() {
+		return t.execute(ctx, store, input)
+	}
+	request := wire.Marshal(taskRequest{
+		t.name, wire.Marshal(input), config.GetNetworkVersion(), store.workers.ownDefinition,
+		store.definitionKey, store.encodedDefinition, store.getDefinitionDigest(),
+	})
+	var output []byte
+	runInSender := control.GetSenderRunner(ctx)
+	if runInSender != nil {
+		output, err = runInSender(ctx, request)
+	}
+	if runInSender == nil || err != nil { // An interrupted command leaves its change saved.
+		output, err = store.workers.runTask(ctx, t.name, workerInput{store.cfg.DataDir, store.Secret, request})
+	}
+	var response taskResponse
+	if err == nil {
+		err = taskDecoder.Unmarshal(output, &response)
+	}
+	switch {
+	case err != nil:
+		return result, err
+	case response.ErrorIndex >= 0:
+		return result, taskError{response.Error, taskErrors[response.ErrorIndex]}
+	case response.Error != "":
+		return result, taskError{message: response.Error}
+	}
+	return result, taskDecoder.Unmarshal(response.Result, &result)
+}
+
+// hasSmallEvidence reports whether no evidence file is worth the start of a process.
+func (v *Store) hasSmallEvidence() bool {
+	head, err := v.ReadHead()
+	// An import writes the file of the next version before the head names it.
+	numbers := []uint64{head.getNextNumber()}
+	for _, name := range head.Lineage {
+		numbers = append(numbers, name.Number)
+	}
+	return err == nil && !slices.ContainsFunc(numbers, func(number uint64) bool {
+		info, err := os.Stat(v.getPath(number))
+		return err == nil && info.Size() >= v.workers.minFileBytes
+	})
+}
+
+// OfferProcess returns a context whose commands let the site run its tasks in this process.
+func OfferProcess(ctx context.Context, cfg *config.Site) context.Context {
+	return control.OfferRunner(ctx, func(ctx context.Context, request []byte) ([]byte, error) {
+		store, err := NewStore(cfg, nil)
+		if err != nil {
+			return nil, err
+		}
+		return store.executeTask(ctx, request)
+	})
+}
+
+// executeTask returns the encoded taskResponse. Its error means that this process cannot run the task, or was interrupted.
+func (v *Store) executeTask(ctx context.Context, encodedRequest []byte) ([]byte, error) {
+	var request taskRequest
+	if err := taskDecoder.Unmarshal(encodedRequest, &request); err != nil {
+		return nil, err
+	}
+	execute := encodedTasks[request.Name]
+	if execute == nil {
+		return nil, fmt.Errorf("the task %q is unknown", request.Name)
+	}
+	config.RaiseNetworkVersion(request.NetworkVersion)
+	definition, err := request.resolveDefinition()
+	if err != nil {
+		return nil, err
+	}
+	defer lowerGCPercent()()
+	result, err := execute(ctx, v.WithDefinition(definition), request.Input)
+	response := taskResponse{Result: wire.Marshal(result), ErrorIndex: slices.IndexFunc(taskErrors, func(target error) bool { return errors.Is(err, target) })}
+	if err != nil {
+		response.Error = err.Error()
+	}
+	return wire.Marshal(response), ctx.Err()
+}
+
+func (r *taskRequest) resolveDefinition() (*definitions.Loaded, error) {
+	configured, err := (&config.Network{DefaultEndpoint: r.OwnDefinition.DefaultEndpoint}).ParseDefinition(r.OwnDefinition.Files)
+	if err != nil {
+		return nil, err
+	}
+	var state wire.DefinitionState
+	if r.EncodedDefinition != nil {
+		state.Active = r.DefinitionKey
+	}
+	set, err := definitions.NewSet(configured).Resolve(state, func(wire.DefinitionKey) ([]byte, error) { return r.EncodedDefinition, nil })
+	if err == nil && set.Active.HexDigest != r.DefinitionDigest {
+		err = fmt.Errorf("the task's definition has the digest %s, expected %s", set.Active.HexDigest, r.DefinitionDigest)
+	}
+	return set.Active, err
+}
+
+// fileReference names the file from which a version was opened. An import can write another one under the same number. Its zero value names none.
+type fileReference struct {
+	Number   uint64
+	Identity disclosure.FileIdentity
+}
+
+// newFileReference accepts nil.
+func newFileReference(version *disclosure.Version) fileReference {
+	if version == nil {
+		return fileReference{}
+	}
+	return fileReference{version.Number(), version.GetFileIdentity()}
+}
+
+// openReference returns nil for the zero reference.
+func (v *Store) openReference(reference fileReference) (*disclosure.Version, error) {
+	if reference.Number == 0 {
+		return nil, nil
+	}
+	version, err := v.OpenWithAnyDefinition(reference.Number)
+	if err == nil && version.GetFileIdentity() != reference.Identity {
+		return nil, fmt.Errorf("%w: %s changed after the site had opened it", disclosure.ErrCorrupt, v.getPath(reference.Number))
+	}
+	return version, err
+}
