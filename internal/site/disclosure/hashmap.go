@@ -21,7 +21,7 @@ func (s *hashSlot) getHash() uint64 { return uint64(s.hashLow) | uint64(s.hashHi
 // newHashMap returns a map that takes entryCount entries without growing. Ascending hashes
 // need that: in a smaller map they would all probe from its first slots.
 func newHashMap(entryCount int) hashMap {
-	return hashMap{slots: make([]hashSlot, 1<<bits.Len(uint(entryCount*3/2+8)))}
+	return hashMap{slots: make([]hashSlot, entryCount*3/2+8)}
 }
 
 // scaleHash maps the hashes, in order, onto 0 up to count.
@@ -32,7 +32,10 @@ func scaleHash(hash uint64, count int) int {
 
 // findSlot returns the slot of hash, or the empty one where it belongs.
 func (m *hashMap) findSlot(hash uint64) *hashSlot {
-	for index := scaleHash(hash, len(m.slots)); ; index = (index + 1) & (len(m.slots) - 1) {
+	for index := scaleHash(hash, len(m.slots)); ; index++ {
+		if index == len(m.slots) {
+			index = 0
+		}
 		if slot := &m.slots[index]; slot.getHash() == hash || slot.valueEnd == 0 {
 			return slot
 		}
@@ -50,7 +53,7 @@ func (m *hashMap) getValue(hash uint64) (uint32, bool) {
 func (m *hashMap) setValue(hash uint64, value uint32) {
 	if 3*m.entryCount >= 2*len(m.slots) {
 		previous := m.slots
-		m.slots = make([]hashSlot, max(2*len(previous), 16))
+		m.slots = make([]hashSlot, max(len(previous)*3/2, 16))
 		for _, slot := range previous {
 			if slot.valueEnd != 0 {
 				*m.findSlot(slot.getHash()) = slot

@@ -58,20 +58,16 @@ type conflict struct {
 // while it has the rows. Matching them again for listRetired takes several times as long.
 const minEagerRowCount = 48
 
-// releasesPerBlock keeps pointers to releases stable and avoids copies on growth.
-const releasesPerBlock = 1 << 10
-
 // history holds every release of every generation and finds those near a set.
 //
 // If two sorted patient lists differ in fewer than minDistance patients, their
 // first common patient is at positions i and j with i + j < minDistance. So each
 // release is listed under its first minDistance patients, by position.
 type history struct {
-	blocks       []*[releasesPerBlock]release
-	releaseCount uint32
-	indexOf      hashMap // keyed by hashCourses
-	candidates   [][minDistance][]candidate
-	overflow     overflowIndex
+	releases   blockList[release]
+	indexOf    hashMap // keyed by hashCourses
+	candidates [][minDistance][]candidate
+	overflow   overflowIndex
 	// isListFull is parallel to candidates, and marks the lists whose releases are in overflow instead.
 	isListFull [][minDistance]bool
 	// near and overflowed are buffers of appendConflicts.
@@ -92,7 +88,7 @@ func newHistory(patientCount int, links []idLink) *history {
 }
 
 func (h *history) getRelease(index uint32) *release {
-	return &h.blocks[index/releasesPerBlock][index%releasesPerBlock]
+	return h.releases.getElement(index)
 }
 
 // findRelease returns the release of exactly the given courses, or nil.
@@ -104,13 +100,8 @@ func (h *history) findRelease(courseHash uint64) *release {
 }
 
 func (h *history) addRelease(s *sketch, query cohort.Query) *release {
-	index := h.releaseCount
-	if index%releasesPerBlock == 0 {
-		h.blocks = append(h.blocks, new([releasesPerBlock]release))
-	}
-	h.releaseCount++
+	added, index := h.releases.addElement()
 	h.indexOf.setValue(s.CourseHash, index)
-	added := h.getRelease(index)
 	added.sketch, added.query = *s, query
 	for position, patient := range s.Prefix {
 		if h.isListFull[patient][position] && h.moveToOverflow(index) {
@@ -196,7 +187,7 @@ type rankedRelease struct {
 
 // collectReleases yields the current releases of v that isExcluded does not select, with repeats. needsMoments adds the moments of the large ones.
 func (v *Version) collectReleases(isExcluded func(courseHash uint64, generation uint16, scratch *Scratch) bool, persons personMap, needsMoments bool) iter.Seq[[]rankedRelease] {
-	return collectFromReleases(v, cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
+	return collectFromReleases(v, v.stored.Exceptions.newBuilder(), cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
 		var scratch Scratch
 		var recent, recentParts recentHashes
 		splitter := v.newSplitter()
@@ -274,7 +265,7 @@ func (h *history) listRetired(getMoments func(*release) moments) (retired []reti
 			r.IndexSum, r.PatientCount, r.Prefix, r.ClassHashes, r.NextPatients, r.Generation, r.Endpoint, r.ListID, r.CourseMoments, isRenumbered,
 		})
 	}
-	for index := range h.releaseCount {
+	for index := range h.releases.length {
 		r := h.getRelease(index)
 		if r.isCurrent {
 			continue

@@ -20,7 +20,7 @@ const (
 	// minPreparedPostingCount is the length of a posting list from which matching one of its queries again takes longer than keeping the rows.
 	minPreparedPostingCount = 256
 	// A batch ends with the pair that reaches one of these sizes.
-	matchesPerBatch, rowsPerBatch = 64, 2048
+	matchesPerBatch, rowsPerBatch = 64, 512
 	singlesPerTask                = 1024
 )
 

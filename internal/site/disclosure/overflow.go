@@ -65,51 +65,58 @@ func (s *sketch) appendKeys(keys []uint64, scheme keyScheme) []uint64 {
 	return keys
 }
 
+// maxKeyCount is the number of keys under keyByTriple, which has the most.
+const maxKeyCount = 10
+
 // overflowIndex holds the releases whose candidate lists are full. It takes more memory per release than those.
+// The releases with one key form a chain. A link of it is maxKeyCount times the index of an entry, plus the position of the key among that release's.
 type overflowIndex struct {
-	// lastEntryOf maps a key to the index of its last entry.
-	lastEntryOf hashMap
-	entries     []overflowEntry
-	keys        []uint64
+	// lastLinkOf maps a key to its last link.
+	lastLinkOf hashMap
+	entries    blockList[overflowEntry]
+	keys       []uint64
 	// ends is a buffer of appendCandidates.
 	ends []uint32
 	// prefetchSum keeps the compiler from removing the loads of prefetchKeys.
 	prefetchSum uint64
 }
 
+// overflowEntry splits its mask, so that it has no padding.
 type overflowEntry struct {
-	mask         uint64
-	releaseIndex uint32
-	// previousEnd is 0, or 1 more than the index of the preceding entry with the same key.
-	previousEnd uint32
+	maskLow, maskHigh uint32
+	releaseIndex      uint32
+	// previousEnds holds, for each key of the release, 0 or 1 more than the preceding link with that key.
+	previousEnds [maxKeyCount]uint32
 }
 
 func (x *overflowIndex) addRelease(s *sketch, releaseIndex uint32) {
 	x.keys = s.appendKeys(x.keys[:0], selectKeyScheme(s.PatientCount))
 	x.prefetchKeys()
-	for _, key := range x.keys {
-		x.entries = append(x.entries, overflowEntry{s.Mask, releaseIndex, x.getEnd(key)})
-		x.lastEntryOf.setValue(key, uint32(len(x.entries)-1))
+	entry, index := x.entries.addElement()
+	entry.maskLow, entry.maskHigh, entry.releaseIndex = uint32(s.Mask), uint32(s.Mask>>32), releaseIndex
+	for position, key := range x.keys {
+		entry.previousEnds[position] = x.getEnd(key)
+		x.lastLinkOf.setValue(key, index*maxKeyCount+uint32(position))
 	}
 }
 
 // prefetchKeys overlaps the cache misses of the lookups of x.keys.
 func (x *overflowIndex) prefetchKeys() {
 	for _, key := range x.keys {
-		x.prefetchSum += x.lastEntryOf.prefetchSlot(key)
+		x.prefetchSum += x.lastLinkOf.prefetchSlot(key)
 	}
 }
 
 func (x *overflowIndex) getEnd(key uint64) uint32 {
-	if index, isFound := x.lastEntryOf.getValue(key); isFound {
-		return index + 1
+	if link, isFound := x.lastLinkOf.getValue(key); isFound {
+		return link + 1
 	}
 	return 0
 }
 
 // appendCandidates appends the indexes of releases that include all those near s. It sorts them and removes repeats.
 func (x *overflowIndex) appendCandidates(indexes []uint32, s *sketch) []uint32 {
-	if len(x.entries) == 0 {
+	if x.entries.length == 0 {
 		return indexes
 	}
 	x.keys = x.keys[:0]
@@ -125,11 +132,12 @@ func (x *overflowIndex) appendCandidates(indexes []uint32, s *sketch) []uint32 {
 	}
 	// Following all chains in turn overlaps their cache misses.
 	for position := 0; position < len(x.ends); position++ { // x.ends grows.
-		entry := &x.entries[x.ends[position]-1]
-		if entry.previousEnd > 0 {
-			x.ends = append(x.ends, entry.previousEnd)
+		link := x.ends[position] - 1
+		entry := x.entries.getElement(link / maxKeyCount)
+		if end := entry.previousEnds[link%maxKeyCount]; end > 0 {
+			x.ends = append(x.ends, end)
 		}
-		if areMasksNear(entry.mask, s.Mask) {
+		if areMasksNear(uint64(entry.maskLow)|uint64(entry.maskHigh)<<32, s.Mask) {
 			indexes = append(indexes, entry.releaseIndex)
 		}
 	}

@@ -60,7 +60,7 @@ func (h *history) renumberRetired(ctx context.Context, previous *Version, firstC
 		return true, nil
 	}
 	pendingCounts, isPending := make([]int, len(numbers)), map[uint64]bool{}
-	for index := range h.releaseCount {
+	for index := range h.releases.length {
 		if r := h.getRelease(index); h.findRelease(r.CourseHash) == r {
 			pendingCounts[r.Generation]++
 			isPending[r.CourseHash] = true

@@ -1,7 +1,6 @@
 package disclosure
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -90,11 +89,19 @@ func (b *recordBuilder) addRecord(hash uint64, record []byte) uint32 {
 
 // buildTable returns the records that b has so far.
 func (b *recordBuilder) buildTable() recordTable {
-	slots := slices.DeleteFunc(slices.Clone(b.offsetOf.slots), func(slot hashSlot) bool { return slot.valueEnd == 0 })
-	slices.SortStableFunc(slots, func(x, y hashSlot) int { return cmp.Compare(x.getHash(), y.getHash()) }) // linear on nearly sorted input
-	table := recordTable{Hashes: make([]uint64, len(slots)), Offsets: make([]uint32, len(slots)), Records: b.records}
-	for position, slot := range slots {
-		table.Hashes[position], table.Offsets[position] = slot.getHash(), slot.valueEnd-1
+	count := b.offsetOf.entryCount
+	table := recordTable{Hashes: make([]uint64, 0, count), Offsets: make([]uint32, 0, count), Records: b.records}
+	for _, slot := range b.offsetOf.slots {
+		if slot.valueEnd == 0 {
+			continue
+		}
+		// The slots are nearly sorted, so an insertion sort is linear.
+		hash, position := slot.getHash(), len(table.Hashes)
+		table.Hashes, table.Offsets = table.Hashes[:position+1], table.Offsets[:position+1]
+		for ; position > 0 && table.Hashes[position-1] > hash; position-- {
+			table.Hashes[position], table.Offsets[position] = table.Hashes[position-1], table.Offsets[position-1]
+		}
+		table.Hashes[position], table.Offsets[position] = hash, slot.valueEnd-1
 	}
 	return table
 }

@@ -49,9 +49,8 @@ func (r *releaseCursor) countPatients() int {
 type releaseVisitor[T any] func(results []T, r *releaseCursor, patientCount int) []T
 
 // collectFromReleases passes the release of every group of profiles in scope that has one to a visitor, and
-// yields what the visitors appended. newVisitor is called serially, once per goroutine.
-func collectFromReleases[T any](v *Version, scope cohort.Scope, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
-	exceptions := v.stored.Exceptions.newBuilder()
+// yields what the visitors appended. newVisitor is called serially, once per goroutine. exceptions holds those of v.
+func collectFromReleases[T any](v *Version, exceptions *recordBuilder, scope cohort.Scope, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
 	return parallel.MapInOrder(v.index.ListParts(scope), func() func(cohort.Part) []T {
 		r, visit := &releaseCursor{enumerator: v.index.NewEnumerator(scope)}, newVisitor()
 		return func(part cohort.Part) (results []T) {

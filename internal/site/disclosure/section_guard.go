@@ -106,7 +106,7 @@ func (p *sectionProposal) getLayout() *blockLayout {
 func (g *guard) decideSections(scope cohort.Scope, previous *Version) {
 	v := g.version
 	var layouts recordBuilder // keyed by sectionProposal.splitKey
-	for proposals := range collectFromReleases(v, scope&(cohort.ScopeClasses|cohort.ScopeRegimens), func() releaseVisitor[sectionProposal] {
+	for proposals := range collectFromReleases(v, &g.exceptions, scope&(cohort.ScopeClasses|cohort.ScopeRegimens), func() releaseVisitor[sectionProposal] {
 		return (&sectionWorker{splitter: v.newSplitter(), keeper: newExclusionKeeper(v, previous)}).appendProposals
 	}) {
 		for index := range proposals {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -238,6 +239,7 @@ func (v *Store) writeVersion(version *disclosure.Version) (*disclosure.Version, 
 	if err := v.removePlaintext(); err != nil {
 		return nil, err
 	}
+	runtime.GC() // The encoder's buffers can then reuse the memory of the guard.
 	return version.MoveToFile(path)
 }
 
