@@ -50,6 +50,7 @@ func newBenchmarkNetwork(b testing.TB) *benchmarkNetwork {
 	for index, result := range inputs.Sites {
 		region, name := index*regionCount/siteCount, fmt.Sprintf("site-%03d", index)
 		n.sites.Sites = append(n.sites.Sites, &roster.Site{Name: name, IsCatalogCurrent: true})
+		n.sites.EvidenceVersions = append(n.sites.EvidenceVersions, 0)
 		n.sites.EmptyResults = append(n.sites.EmptyResults, evidence.SiteResult{Name: name, Region: fmt.Sprint(region)})
 		position := len(presences[region].Sites)
 		if presences[region].Sites = append(presences[region].Sites, name); result.IsHeard() {

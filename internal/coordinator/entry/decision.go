@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -138,7 +137,7 @@ func (q *Query) mergeReply(encoded encodedReply, isRosterNewer bool) {
 	site := q.routes.roster.Sites[encoded.siteIndex]
 	reply, err := q.gather.ParseReply(encoded.siteIndex, encoded.data)
 	// An unreadable registration has no version to compare with.
-	if err == nil && reply.State == evidence.Included && reply.Packet.EvidenceVersion > site.EvidenceVersion && site.EvidenceVersion != 0 {
+	if known := q.routes.roster.EvidenceVersions[encoded.siteIndex]; err == nil && reply.Packet.EvidenceVersion > known && known != 0 {
 		version := reply.Packet.EvidenceVersion
 		if !isRosterNewer {
 			q.unconfirmed = append(q.unconfirmed, encoded)

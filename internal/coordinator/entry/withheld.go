@@ -29,15 +29,13 @@ func (r *routes) adjustDemand(demand withholding.Demand, now time.Duration) with
 	if demand.Floor == 0 {
 		return demand
 	}
-	var absentBound, totalBound int64
+	var absentBound int64
 	for index, site := range r.streams {
-		bound := int64(r.roster.Sites[index].PatientBound)
-		totalBound += bound
 		if len(site.workingRelays) == 0 || now < site.offlineUntil {
-			absentBound += bound
+			absentBound += int64(r.roster.Sites[index].PatientBound)
 		}
 	}
-	return demand.AllowForAbsence(absentBound, totalBound)
+	return demand.AllowForAbsence(absentBound, r.roster.PatientBound)
 }
 
 // isSuperseded reports whether the site has been asked again since the request with requestIndex.

@@ -65,6 +65,8 @@ type Roster struct {
 	SiteTable    *answer.SiteTable
 	// DuplicatesBySite is nil, or follows Sites and lists the indexes of those with nearly the same records.
 	DuplicatesBySite [][]int
+	// EvidenceVersions follows Sites. A query compares each packet with it, without loading the site's registration.
+	EvidenceVersions []uint64
 	// PatientBound sums that of Sites.
 	PatientBound int64
 	// DefinitionState is that of the same directory as the registrations.
@@ -152,6 +154,10 @@ func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
 	}
 	if hasOtherMembers {
 		r.buildIndex()
+	}
+	r.EvidenceVersions = make([]uint64, len(r.Sites))
+	for index, site := range r.Sites {
+		r.EvidenceVersions[index] = site.EvidenceVersion
 	}
 	if hasOtherMembers || hasOtherResults {
 		r.buildResults()

@@ -26,11 +26,16 @@ type ReleaseID [16]byte
 
 // Packet is one site's outcome counts for one profile. Nobody modifies a released packet.
 type Packet struct {
-	EvidenceVersion uint64
-	ReleaseID       ReleaseID
-	PatientCount    int32
+	PatientCount int32
 	// NoiseVariance is the variance of the noise in each count, and 0 for exact counts.
 	NoiseVariance int32
+	// UnsentBound is 0 unless the packet is outdated: the site replays it because it has not paid for its current one.
+	// At most that many patients have a course in the current one that this one lacks.
+	UnsentBound int32
+	// UnpaidSections holds the sections that the request named and the current packet has, but that the site has not paid for. It needs network version 5.
+	UnpaidSections  SectionSet
+	EvidenceVersion uint64
+	ReleaseID       ReleaseID
 	// Responders and NonResponders follow the network's therapy order. With noise they can be negative.
 	Responders    []int32
 	NonResponders []int32
@@ -44,7 +49,7 @@ type Packet struct {
 	// CombinationCourses counts the courses whose regimen has several drugs.
 	CombinationCourses []int32
 
-	// The next fields are the sections of network version 4. Each is optional, and a packet with noise has only Earlier and UnsentBound.
+	// The next fields, UnsentBound and UnpaidSections are the sections of network version 4. Each is optional, and a packet with noise has only Earlier and UnsentBound.
 	//
 	// Blocks holds disjoint parts of the packet's patients, sorted by cancer type.
 	Blocks []Block
@@ -56,11 +61,6 @@ type Packet struct {
 	Excluded uint64
 	// MostlyAltered has the bits of Excluded whose target the profile does not name, and over half of the matching patients have altered.
 	MostlyAltered uint64
-	// UnsentBound is 0 unless the packet is outdated: the site replays it because it has not paid for its current one.
-	// At most that many patients have a course in the current one that this one lacks.
-	UnsentBound int32
-	// UnpaidSections holds the sections that the request named and the current packet has, but that the site has not paid for. It needs network version 5.
-	UnpaidSections SectionSet
 
 	// Rendered is nil, or what document.PrerenderPacket has derived from the other fields.
 	Rendered []byte
@@ -182,7 +182,6 @@ type SiteResult struct {
 	Region string
 	// ImportedAt is the Unix time, in seconds, of the site's registered evidence version.
 	ImportedAt int64
-	Reply
 	// Bound is at least the PatientCount of the packet that a Missing or Refused site would send: 0 to
 	// MaxPatientCount, or UnknownBound. The current method ignores it for every other site.
 	Bound int32
@@ -192,6 +191,8 @@ type SiteResult struct {
 	IsRequestShed bool
 	// IsHeardDuplicate is set for a site with ReasonDuplicate that sent a packet or abstained. A record stores it from method version 5 on.
 	IsHeardDuplicate bool
+	// Reply is last, so that the fields of an Account are adjacent. A decision reads them several times for every site.
+	Reply
 }
 
 // IsHeard reports whether the site sent a packet or abstained.

@@ -44,7 +44,9 @@ type cachedPacket struct {
 
 // workspace is the memory of a gather that Record.Release passes on to a later one.
 type workspace struct {
+	// sites has the names, regions and import times of table, unless that is nil.
 	sites  []evidence.SiteResult
+	table  *answer.SiteTable
 	parser evidence.ReplyParser
 	// cachedReply is the last result of ParseReply, if that came from the cache.
 	cachedReply evidence.Reply
@@ -52,13 +54,26 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
+// resetSites makes each site of inputs pending. Under the same roster it touches only what the last gather has changed.
+func (w *workspace) resetSites(inputs *answer.Inputs) {
+	if w.table == nil || w.table != inputs.SiteTable {
+		w.sites, w.table = append(w.sites[:0], inputs.Sites...), inputs.SiteTable
+	}
+	pending := &evidence.Reply{Reason: evidence.ReasonLate}
+	for index := range w.sites {
+		site := &w.sites[index]
+		copyReply(&site.Reply, pending)
+		site.Bound, site.CanReply, site.IsRequestShed, site.IsHeardDuplicate = 0, true, false, false
+	}
+}
+
 // NewGather is New for a gather that uses the cache. It replaces inputs.Sites by a copy.
 func (c *PacketCache) NewGather(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
 	memory := workspaces.Get().(*workspace)
-	memory.sites = append(memory.sites[:0], inputs.Sites...)
+	memory.resetSites(inputs)
 	memory.parser.Reset()
 	inputs.Sites = memory.sites
-	g := New(inputs, lookUpBound)
+	g := newPendingGather(inputs, lookUpBound)
 	g.memory = memory
 	g.cachedPackets, g.fits.Rules = c.useProfile(inputs)
 	return g

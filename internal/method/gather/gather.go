@@ -69,6 +69,10 @@ func New(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
 	for index := range inputs.Sites {
 		inputs.Sites[index].Reply, inputs.Sites[index].CanReply = evidence.Reply{Reason: evidence.ReasonLate}, true
 	}
+	return newPendingGather(inputs, lookUpBound)
+}
+
+func newPendingGather(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
 	return &Gather{inputs: inputs, lookUpBound: lookUpBound, pendingCount: len(inputs.Sites)}
 }
 
@@ -115,8 +119,17 @@ func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
 	if reply.State == evidence.Included {
 		g.packetCount++
 	}
-	site.Reply, g.decision = *reply, nil
+	copyReply(&site.Reply, reply)
+	g.decision = nil
 	g.setCanReply(site, reply.Reason == evidence.ReasonLate)
+}
+
+// copyReply touches the large packet only if either reply has one.
+func copyReply(target, source *evidence.Reply) {
+	if target.State == evidence.Included || source.State == evidence.Included {
+		target.Packet = source.Packet
+	}
+	target.State, target.Reason, target.Retry, target.WithheldBound = source.State, source.Reason, source.Retry, source.WithheldBound
 }
 
 func (g *Gather) setCanReply(site *evidence.SiteResult, canReply bool) {
