@@ -41,6 +41,7 @@ func newDetectorFixture(t *testing.T) *detectorFixture {
 		for siteIndex := range minOutageSiteCount {
 			name := fmt.Sprint(region, "-s", siteIndex)
 			f.sites.Sites = append(f.sites.Sites, &roster.Site{Name: name, Registration: wire.Registration{Region: region}})
+			f.sites.EvidenceVersions = append(f.sites.EvidenceVersions, 0)
 			f.sites.EmptyResults = append(f.sites.EmptyResults, evidence.SiteResult{Name: name, Region: region})
 		}
 	}
