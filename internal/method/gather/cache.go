@@ -3,38 +3,11 @@ package gather
 import (
 	"bytes"
 	"sync"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
-
-const (
-	// maxCachedCountPairs is the number of tracked profiles times sites times therapies. It bounds a
-	// PacketCache to about 100 MB, of which skewed traffic uses a quarter.
-	maxCachedCountPairs = 256 * 400 * 12
-	// minCachedUseCount keeps out the profiles whose packets would be evicted before they had paid for their memory.
-	minCachedUseCount = 3
-)
-
-// PacketCache holds the decoded and rendered packets of the profiles that are asked most. It is used only for a reply
-// with exactly the bytes that were decoded before, so it cannot change an answer. See journal/answer-cpu.md.
-// The zero value is empty. It is safe for concurrent use.
-type PacketCache struct {
-	mutex    sync.Mutex
-	profiles *simplelru.LRU[uint64, *cachedProfile]
-}
-
-type cachedProfile struct {
-	useCount int
-	rules    answer.RuleCache
-	// packets is nil, or holds the latest packet at each site index.
-	packets []atomic.Pointer[cachedPacket]
-}
 
 // cachedPacket is immutable, because records share what its slices refer to.
 type cachedPacket struct {
@@ -74,36 +47,16 @@ func (c *PacketCache) NewGather(inputs *answer.Inputs, lookUpBound func(siteInde
 	memory.parser.Reset()
 	inputs.Sites = memory.sites
 	g := newPendingGather(inputs, lookUpBound)
-	g.memory = memory
-	g.cachedPackets, g.fits.Rules = c.useProfile(inputs)
+	g.cachedPackets, g.rules = c.useProfile(inputs)
+	g.memory, g.cache, g.fits.Rules = memory, c, &g.rules.RuleCache
 	return g
-}
-
-// useProfile counts a query of the profile of inputs, and returns what the cache has of it.
-func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cachedPacket], *answer.RuleCache) {
-	key := xxhash.Sum64String(inputs.Profile.Key())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.profiles == nil {
-		c.profiles, _ = simplelru.NewLRU[uint64, *cachedProfile](1, nil) // fails only for a size below 1
-	}
-	c.profiles.Resize(1 + maxCachedCountPairs/max(len(inputs.Sites)*len(inputs.Therapies), 400))
-	cached, isTracked := c.profiles.Get(key)
-	if !isTracked {
-		cached = &cachedProfile{}
-		c.profiles.Add(key, cached)
-	}
-	cached.useCount++
-	if cached.useCount >= minCachedUseCount && len(cached.packets) != len(inputs.Sites) {
-		cached.packets = make([]atomic.Pointer[cachedPacket], len(inputs.Sites))
-	}
-	return cached.packets, &cached.rules
 }
 
 // ParseReply decodes and validates the reply of a site for Merge, in a gather from NewGather.
 // Nobody may modify data afterwards. The next call can overwrite the result.
 func (g *Gather) ParseReply(siteIndex int, data []byte) (*evidence.Reply, error) {
 	therapyCount := len(g.inputs.Therapies)
+	g.replyBytes += len(data)
 	if g.cachedPackets == nil || len(data) == 0 || evidence.PeekState(data) != evidence.Included {
 		return g.memory.parser.Parse(data, therapyCount)
 	}

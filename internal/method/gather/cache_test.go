@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -71,6 +72,30 @@ func TestCacheAndReusedMemoryChangeNoRecord(t *testing.T) {
 	if hitCount < 100 {
 		t.Errorf("only %d answers used the cache", hitCount)
 	}
+}
+
+func TestConcurrentGathersOfOneProfileShareTheCache(t *testing.T) {
+	var cache gather.PacketCache
+	var gathers sync.WaitGroup
+	shape := answergen.Shape{SiteCount: 60, TherapyCount: 12, MaxPatientCount: 12, FilterFactor: 1}
+	first := answergen.DrawInputs(rand.New(rand.NewPCG(1, 1)), shape)
+	table := answer.NewSiteTable(first.Sites)
+	for seed := range uint64(4) { // Each has other replies, so it replaces the cached packets of the others.
+		source := answergen.DrawInputs(rand.New(rand.NewPCG(1, seed)), shape)
+		source.Profile, source.Therapies, source.SiteTable = first.Profile, first.Therapies, table
+		gathers.Go(func() {
+			expected := gatherReplies(nil, source).AnswerJSON()
+			for range 20 {
+				actual := gatherReplies(&cache, source)
+				if !bytes.Equal(actual.AnswerJSON(), expected) {
+					t.Errorf("the answer is %s, expected %s", actual.AnswerJSON(), expected)
+					return
+				}
+				actual.Release()
+			}
+		})
+	}
+	gathers.Wait()
 }
 
 func TestCachedRulesFollowWhatTheProfileKeyOmits(t *testing.T) {

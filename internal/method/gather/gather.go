@@ -57,8 +57,11 @@ type Gather struct {
 	// withheld holds the sites that withheld a packet, and were asked for it.
 	withheld map[int]withheldPacket
 
-	// memory is nil unless NewGather started the gather.
-	memory *workspace
+	// memory, cache and rules are nil unless NewGather started the gather. replyBytes sums what ParseReply was given.
+	memory     *workspace
+	cache      *PacketCache
+	rules      *profileRules
+	replyBytes int
 	// cachedPackets is nil unless a PacketCache holds the profile.
 	cachedPackets []atomic.Pointer[cachedPacket]
 }
@@ -193,6 +196,9 @@ func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
 		return pending
 	}
 	g.decision = g.fits.Decide(g.decided)
+	if g.cache != nil {
+		g.cache.recordDecision(g.rules, g.replyBytes)
+	}
 	g.revision = withholding.Review(g.decided.Sites, g.decision.NeedsWithheld)
 	if len(g.revision.RefusalIndexes) > 0 && len(g.revision.RequestIndexes) == 0 {
 		g.deriveRefusals()

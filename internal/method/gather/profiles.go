@@ -1,0 +1,91 @@
+package gather
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"tolvera.example/oncopool/internal/method/answer"
+)
+
+const (
+	// maxCachedCountPairs is the number of recent profiles times sites times therapies. It bounds the
+	// decoded packets to about 100 MB, of which skewed traffic uses a tenth.
+	maxCachedCountPairs = 256 * 400 * 12
+	// minCachedUseCount keeps out the profiles whose packets would be evicted before they had paid for their memory.
+	minCachedUseCount = 3
+	// maxRuleBytes bounds the answer.RuleCache of all profiles. One takes about baseRuleBytes, and a copy of the encoded packets.
+	maxRuleBytes, baseRuleBytes = 32 << 20, 12 << 10
+)
+
+// PacketCache holds the decoded and rendered packets of the profiles that are asked most, and the rules and sums of many more. It is used
+// only for a reply with exactly the bytes that were decoded before, so it cannot change an answer. See journal/answer-cpu.md and entry-cost.md.
+// The zero value is empty. It is safe for concurrent use.
+type PacketCache struct {
+	mutex  sync.Mutex
+	recent *simplelru.LRU[uint64, *recentProfile]
+	rules  *simplelru.LRU[uint64, *profileRules]
+	// ruleBytes sums the byteCount of rules.
+	ruleBytes int
+}
+
+type recentProfile struct {
+	useCount int
+	// packets is nil, or holds the latest packet at each site index.
+	packets []atomic.Pointer[cachedPacket]
+}
+
+type profileRules struct {
+	answer.RuleCache
+	key       uint64
+	byteCount int
+}
+
+// useProfile counts a query of the profile of inputs, and returns what the cache has of it.
+func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cachedPacket], *profileRules) {
+	key := xxhash.Sum64String(inputs.Profile.Key())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.recent == nil { // NewLRU fails only for a size below 1.
+		c.recent, _ = simplelru.NewLRU[uint64, *recentProfile](1, nil)
+		c.rules, _ = simplelru.NewLRU(math.MaxInt, func(_ uint64, evicted *profileRules) { c.ruleBytes -= evicted.byteCount })
+	}
+	c.recent.Resize(1 + maxCachedCountPairs/max(len(inputs.Sites)*len(inputs.Therapies), 400))
+	recent, isTracked := c.recent.Get(key)
+	if !isTracked {
+		recent = &recentProfile{}
+		c.recent.Add(key, recent)
+	}
+	recent.useCount++
+	if recent.useCount >= minCachedUseCount && len(recent.packets) != len(inputs.Sites) {
+		recent.packets = make([]atomic.Pointer[cachedPacket], len(inputs.Sites))
+	}
+	rules, isTracked := c.rules.Get(key)
+	if !isTracked {
+		rules = &profileRules{key: key}
+		c.rules.Add(key, rules)
+		c.growRules(rules, baseRuleBytes)
+	}
+	return recent.packets, rules
+}
+
+// recordDecision takes the size of the packets whose sums a decision may have added to rules.
+func (c *PacketCache) recordDecision(rules *profileRules, packetBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if held, _ := c.rules.Peek(rules.key); held == rules {
+		c.growRules(rules, baseRuleBytes+packetBytes)
+	}
+}
+
+// growRules raises the byteCount of cached rules, and evicts the least recently used ones beyond maxRuleBytes.
+func (c *PacketCache) growRules(rules *profileRules, byteCount int) {
+	growth := max(byteCount-rules.byteCount, 0)
+	rules.byteCount, c.ruleBytes = rules.byteCount+growth, c.ruleBytes+growth
+	for c.ruleBytes > maxRuleBytes {
+		c.rules.RemoveOldest()
+	}
+}
