@@ -47,9 +47,9 @@ func (r *rule) objectsTo(t *Therapy) bool {
 // A list says nothing about a class of unrelated drugs, or about a name that the drug dictionary lacks.
 func (e *evaluation) isUnlisted() bool {
 	lists, class := e.therapy.RegimenLists, e.members[0].Class
-	if lists == nil || !lists.OmitsClass(e.patient.GetPatientCancerType(), class) {
+	hasOwnUse := e.isSelected() || e.isImplied || slices.ContainsFunc(e.uses, func(use boundRule) bool { return len(use.CancerTypes) > 0 && len(use.Findings) == 0 })
+	if lists == nil || hasOwnUse || !lists.OmitsClass(e.patient.GetPatientCancerType(), class) {
 		return false
 	}
-	hasOwnUse := e.isSelected() || e.isImplied || slices.ContainsFunc(e.uses, func(use boundRule) bool { return len(use.CancerTypes) > 0 && len(use.Findings) == 0 })
-	return !hasOwnUse && drug.FindListedDrugs(class) != nil && !slices.Contains(loadRules().UnrelatedClasses, class)
+	return drug.FindListedDrugs(class) != nil && !slices.Contains(loadRules().UnrelatedClasses, class)
 }

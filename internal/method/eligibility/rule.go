@@ -135,6 +135,9 @@ func (r *rule) isUnmetBy(p *patient) bool {
 
 // isInSet reports whether b, or a member of its gene family, is one of set.
 func (r *rule) isInSet(b profile.Biomarker, set findingSet) bool {
+	if len(set) == 0 { // as in most rules, which then need no lookup of the family
+		return false
+	}
 	genes := listMemberGenes(b.Gene)
 	return slices.ContainsFunc(set, func(listed ruleFinding) bool {
 		return slices.Contains(genes, listed.Gene) && r.impliesFinding(profile.Biomarker{Gene: listed.Gene, Variant: b.Variant}, listed.Biomarker)
@@ -160,6 +163,9 @@ func (r *rule) namesFinding(b profile.Biomarker) bool {
 // canNameFinding reports whether b can be one of r.Findings in a tumor that also has others.
 // KRAS:G12 can be KRAS:G12C, although not beside KRAS:nong12c, and RAS can be so, although not beside KRAS:wildtype.
 func (r *rule) canNameFinding(b profile.Biomarker, others []profile.Biomarker) bool {
+	if len(r.Findings) == 0 {
+		return false
+	}
 	genes := listMemberGenes(b.Gene)
 	return slices.ContainsFunc(r.Findings, func(listed ruleFinding) bool {
 		if !slices.Contains(genes, listed.Gene) || listed.Gene != b.Gene && isStatedNormal(others, listed.Gene) {

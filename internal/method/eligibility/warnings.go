@@ -190,7 +190,8 @@ func (p *patient) hasUntriedStandard(finding profile.Biomarker) bool {
 func FindLeaderWarnings(p profile.Profile, therapies []Therapy, leaderNames []string) (warnings []profile.Warning) {
 	subject := newPatient(p, therapies)
 	hasTarget := func(e evaluation) bool { return slices.ContainsFunc(subject.findings, e.isRelatedTo) }
-	for _, therapy := range therapies {
+	for index := range therapies {
+		therapy := &therapies[index]
 		if len(therapy.TargetGenes) > 0 && slices.Contains(leaderNames, therapy.Name) && !slices.ContainsFunc(therapy.evaluateComponents(subject), hasTarget) {
 			warnings = append(warnings, profile.Warning{Code: WarningTargetUnconfirmed, Therapy: therapy.Name, Message: fmt.Sprintf(
 				"%s targets %s, and the profile states no such alteration. Its patients may have been selected by another finding.",

@@ -67,14 +67,23 @@ func (p *Posterior) compareWithAverage(therapy int, others document.TherapySet) 
 		c.otherRate += float64(weight * p.Estimates[other].Rate)
 	}
 	weights[therapy] = -1
+	// Most rows of a regimen list have no weight, and add nothing to any sum.
+	weighted := make([]int, 0, document.MaxTherapyCount)
 	for other, weight := range weights {
-		if weight == 0 {
-			continue
+		if weight != 0 {
+			weighted = append(weighted, other)
+		}
+	}
+	for _, other := range weighted {
+		var covariance, correlation float64
+		weight, covariances, correlations := weights[other], p.Covariance[other], p.partnerCorrelations[other]
+		for _, column := range weighted {
+			covariance, correlation = covariance+float64(weights[column]*covariances[column]), correlation+float64(weights[column]*correlations[column])
 		}
 		c.mean -= float64(weight * p.Estimates[other].LogOdds)
 		c.priorVariance += float64(weight * weight * p.priorVariances[other])
-		c.variance += float64(weight * computeDot(weights, p.Covariance[other]))
-		c.unitVariance += float64(weight * computeDot(weights, p.partnerCorrelations[other]))
+		c.variance += float64(weight * covariance)
+		c.unitVariance += float64(weight * correlation)
 	}
 	c.variance, c.unitVariance = max(c.variance, epsilon), max(c.unitVariance, epsilon)
 	c.priorVariance = c.priorVariance * c.unitVariance / computeDot(weights, weights)

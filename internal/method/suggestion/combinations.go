@@ -29,8 +29,7 @@ func (r *rules) applyCombinations() {
 func (r *rules) findCompanions(therapy int) (companions document.TherapySet) {
 	var mostFrequent document.TherapySet
 	var largestCount int64
-	for partner := range r.Therapies {
-		count := r.sums.CountPartnerCourses(therapy, partner)
+	for partner, count := range r.sums.ListPartnerCourses(therapy) {
 		companions.AddIf(partner, count > 0 && r.isMajority(count, r.exactCourseCounts[therapy]))
 		if count > largestCount {
 			mostFrequent, largestCount = 1<<partner, count
@@ -53,9 +52,9 @@ func (r *rules) hasUsableRegimen(therapy int, usable document.TherapySet) bool {
 	}
 	// Several barred partners can be in most courses together. A course with two of them counts twice here.
 	var barredCount int64
-	for partner := range r.Therapies {
+	for partner, count := range r.sums.ListPartnerCourses(therapy) {
 		if !usable.Contains(partner) {
-			barredCount += r.sums.CountPartnerCourses(therapy, partner)
+			barredCount += count
 		}
 	}
 	return !r.isMajority(min(barredCount, r.combinationCounts[therapy]), r.exactCourseCounts[therapy])
