@@ -63,7 +63,7 @@ func (m *model) computeSecants(group int) matrix {
 
 // conditionedModel is a comparisonModel under one prior covariance of the shifts.
 type conditionedModel struct {
-	*arena
+	*fitWorkspace
 	// product is prior times the slope, and factor the Cholesky factor of the covariance of the residuals, which whitens them.
 	prior, product, factor matrix
 	residuals              []float64
@@ -74,7 +74,7 @@ type conditionedModel struct {
 // condition does not modify c.
 func (c *comparisonModel) condition(prior matrix) *conditionedModel {
 	size := len(prior)
-	m := &conditionedModel{arena: c.arena, prior: prior, product: c.newMatrix(size, size), factor: c.newMatrix(size, size), residuals: slices.Clone(c.residuals)}
+	m := &conditionedModel{fitWorkspace: c.fitWorkspace, prior: prior, product: c.newMatrix(size, size), factor: c.newMatrix(size, size), residuals: slices.Clone(c.residuals)}
 	for index, row := range m.product {
 		addProduct(row, prior[index], c.slope)
 	}

@@ -4,7 +4,9 @@ import "math"
 
 type matrix [][]float64
 
-func newMatrix(rowCount, columnCount int) matrix { return new(arena).newMatrix(rowCount, columnCount) }
+func newMatrix(rowCount, columnCount int) matrix {
+	return new(fitWorkspace).newMatrix(rowCount, columnCount)
+}
 
 // addPairWeight adds the Laplacian of one edge.
 func (m matrix) addPairWeight(first, second int, weight float64) {

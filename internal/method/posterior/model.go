@@ -6,7 +6,7 @@ import "slices"
 // level, the therapy's effect, their interaction and the therapy's shift, which is the prognosis of the patients who received it.
 // The counts measure that sum, and the comparisons within strata measure the shifts.
 type model struct {
-	*arena
+	*fitWorkspace
 	groups    []*groupSums
 	therapies []int
 	// The matrices are indexed like groups and therapies. A size is the binomial sample size with the precision of the rate.
@@ -15,8 +15,8 @@ type model struct {
 	groupShares, groupRates, therapyShares []float64
 }
 
-func newModel(sums *Sums, memory *arena) *model {
-	m := &model{arena: memory, therapies: make([]int, 0, len(sums.therapies)), therapyShares: make([]float64, 0, len(sums.therapies))}
+func newModel(sums *Sums, memory *fitWorkspace) *model {
+	m := &model{fitWorkspace: memory, therapies: make([]int, 0, len(sums.therapies)), therapyShares: make([]float64, 0, len(sums.therapies))}
 	for index := range sums.groups {
 		if group := &sums.groups[index]; slices.ContainsFunc(group.cells, func(c cell) bool { return c.courses > 0 }) {
 			m.groups, m.groupShares = append(m.groups, group), append(m.groupShares, float64(group.patientCount))

@@ -10,8 +10,8 @@ type shiftFit struct {
 	residualVariance float64
 }
 
-func (a *arena) newShiftFit(size int) *shiftFit {
-	return &shiftFit{means: a.newVector(size), covariance: a.newMatrix(size, size)}
+func (w *fitWorkspace) newShiftFit(size int) *shiftFit {
+	return &shiftFit{means: w.newVector(size), covariance: w.newMatrix(size, size)}
 }
 
 // completeVariances adds baseVariance and the allowances that depend on the means.
@@ -35,16 +35,16 @@ func (m *model) limitShiftPrior(variance float64, sums *Sums) float64 {
 // comparisonModel describes residuals, which are scores less their expected values at zero shifts. They have the mean −slope·shifts,
 // and are uncorrelated with the pooled rates. noise is the lower triangle of their covariance, until a Cholesky factor replaces it.
 type comparisonModel struct {
-	*arena
+	*fitWorkspace
 	slope, noise matrix
 	residuals    []float64
 	// laplacian is the information matrix of the group that is being added.
 	laplacian matrix
 }
 
-func (a *arena) newComparisonModel(size int) *comparisonModel {
+func (w *fitWorkspace) newComparisonModel(size int) *comparisonModel {
 	return &comparisonModel{
-		arena: a, slope: a.newMatrix(size, size), noise: a.newMatrix(size, size), residuals: a.newVector(size), laplacian: a.newMatrix(size, size),
+		fitWorkspace: w, slope: w.newMatrix(size, size), noise: w.newMatrix(size, size), residuals: w.newVector(size), laplacian: w.newMatrix(size, size),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // strataModel holds the comparisons within strata, summed over the groups. Its matrices are strict lower triangles.
 type strataModel struct {
-	*arena
+	*fitWorkspace
 	// These hold each pair's weight in the virtual strata, and its mean secant and difference of rates.
 	pairs, secants, differences matrix
 	// affinities holds 1 for two therapies of the same strata, and less the more their strata differ.
@@ -33,8 +33,8 @@ func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float6
 	size := len(m.therapies)
 	vectors := m.newMatrix(7, size)
 	s := &strataModel{
-		arena: m.arena,
-		pairs: m.newMatrix(size, size), secants: m.newMatrix(size, size), differences: m.newMatrix(size, size), affinities: m.newMatrix(size, size),
+		fitWorkspace: m.fitWorkspace,
+		pairs:        m.newMatrix(size, size), secants: m.newMatrix(size, size), differences: m.newMatrix(size, size), affinities: m.newMatrix(size, size),
 		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4],
 		commonShares: vectors[5], uncomparedVariances: vectors[6],
 	}

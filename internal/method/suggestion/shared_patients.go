@@ -3,6 +3,7 @@ package suggestion
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -13,61 +14,53 @@ import (
 // Let q bound the probability of those counts. If a group of k counts only when C(n, k)·q^(k−1) is below
 // sharedPatientsRisk, then n independent sites have such a group of k with less than that probability.
 func countImprobablyEqual(packets []*evidence.Packet) (largestSize int) {
-	for packet, size := range countEqualPackets(listPossiblyEqual(packets)) {
-		probability, risk := boundPacketProbability(packet), float64(len(packets))
+	for _, group := range groupEqualPackets(packets) {
+		size := int(group.size)
+		if size <= max(largestSize, 1) {
+			continue
+		}
+		probability, risk := boundPacketProbability(group.first), float64(len(packets))
 		for count := 2; count <= size; count++ {
 			risk = float64(float64(risk*probability)*float64(len(packets)-count+1)) / float64(count)
 		}
 		if risk < sharedPatientsRisk {
-			largestSize = max(largestSize, size)
+			largestSize = size
 		}
 	}
 	return largestSize
 }
 
-// listPossiblyEqual returns the packets without noise whose counts have the hash of another one's. Sorting all of them would cost several times as much.
-func listPossiblyEqual(packets []*evidence.Packet) (candidates []*evidence.Packet) {
-	const hashBitCount, multiplier = 13, 0x9e3779b1
-	var occurrenceCounts [1 << hashBitCount]uint8
-	hashes := make([]uint16, len(packets))
-	for index, packet := range packets {
+// equalPackets is a group of packets with equal patient and outcome counts.
+type equalPackets struct {
+	first *evidence.Packet
+	hash  uint32
+	size  int32
+}
+
+// groupEqualPackets returns the groups of the packets without noise, among elements of size 0. The result is a hash table with linear probing.
+func groupEqualPackets(packets []*evidence.Packet) []equalPackets {
+	const multiplier = 0x9e3779b1
+	indexBitCount := bits.Len(uint(len(packets) + len(packets)/4))
+	groups := make([]equalPackets, 1<<indexBitCount)
+	for _, packet := range packets {
+		if packet.NoiseVariance != 0 {
+			continue
+		}
 		hash := uint32(packet.PatientCount)
 		for therapy, responders := range packet.Responders {
 			hash = (hash + uint32(responders)<<8 + uint32(packet.NonResponders[therapy])) * multiplier
 		}
-		hashes[index] = uint16(hash >> (32 - hashBitCount))
-		occurrenceCounts[hashes[index]] = min(occurrenceCounts[hashes[index]]+1, 2)
-	}
-	for index, packet := range packets {
-		if occurrenceCounts[hashes[index]] > 1 && packet.NoiseVariance == 0 {
-			candidates = append(candidates, packet)
+		index := int(hash >> (32 - indexBitCount))
+		for groups[index].size > 0 && (groups[index].hash != hash || !haveEqualCounts(groups[index].first, packet)) {
+			index = (index + 1) & (len(groups) - 1)
 		}
+		groups[index] = equalPackets{cmp.Or(groups[index].first, packet), hash, groups[index].size + 1}
 	}
-	return candidates
+	return groups
 }
 
-// countEqualPackets returns, for each group of packets with equal patient and outcome counts, one packet and its size. It reorders packets.
-func countEqualPackets(packets []*evidence.Packet) map[*evidence.Packet]int {
-	slices.SortFunc(packets, compareCounts)
-	sizes := map[*evidence.Packet]int{}
-	for first, index := 0, 1; index < len(packets); index++ {
-		if compareCounts(packets[first], packets[index]) == 0 {
-			sizes[packets[first]] = index - first + 1
-		} else {
-			first = index
-		}
-	}
-	return sizes
-}
-
-func compareCounts(a, b *evidence.Packet) int {
-	if a.PatientCount != b.PatientCount {
-		return cmp.Compare(a.PatientCount, b.PatientCount)
-	}
-	if order := slices.Compare(a.Responders, b.Responders); order != 0 {
-		return order
-	}
-	return slices.Compare(a.NonResponders, b.NonResponders)
+func haveEqualCounts(a, b *evidence.Packet) bool {
+	return a.PatientCount == b.PatientCount && slices.Equal(a.Responders, b.Responders) && slices.Equal(a.NonResponders, b.NonResponders)
 }
 
 // boundPacketProbability returns about the highest probability that a site can have of sending the counts of packet:
