@@ -79,9 +79,9 @@ func (c *cluster) sendRequest(node *coordinatorNode, q *query, name string, serv
 		if c.log != nil {
 			c.logf("%s %s (%s) at %s after %v: %s", name, q.ID, q.Profile.Key(), node.Name, c.now-result.sentAt, result)
 		}
-		if result.err == nil {
+		if result.err == nil && !c.isUnchecked {
 			c.checkAnswer(q, result.record)
-		} else if name == "submit" {
+		} else if result.err != nil && name == "submit" {
 			c.counts["failed submission"]++
 		}
 	})

@@ -101,7 +101,7 @@ func (c *conn) sendFrame(sent frame) {
 
 func (c *conn) writeFrames() {
 	if !c.isClosed {
-		c.spendTime(systemCallCost)
+		c.spendTime(systemCallCost + c.extraSystemCallCost)
 		c.writeCount++
 		c.sendSegment(c.outgoing)
 		c.outgoing, c.nextWriteAt = nil, c.pacer.RecordWrite(c.pacing, c.now)
@@ -123,7 +123,7 @@ func (c *conn) receiveFrames(frames []frame) {
 func (c *conn) readFrames() {
 	frames := c.incoming
 	c.incoming, c.silentIntervalCount, c.silentPollCount = nil, 0, 0
-	c.spendTime(systemCallCost + time.Duration(len(frames))*(messageCost+c.extraMessageCost))
+	c.spendTime(systemCallCost + c.extraSystemCallCost + time.Duration(len(frames))*(messageCost+c.extraMessageCost))
 	for _, received := range frames {
 		switch {
 		case c.isClosed:

@@ -30,6 +30,9 @@ type host struct {
 	uplinkIdleAt time.Duration
 	// hadFault is set by every fault other than load.
 	hadFault bool
+	// sharedMachine, unless it is nil, provides the core, at wakeUpCost each time.
+	sharedMachine *machine
+	wakeUpCost    time.Duration
 	usage
 }
 
@@ -60,8 +63,10 @@ type conditions struct {
 	isDiskFull    bool
 	// slowdown is the further processor time of the host's work, as a multiple.
 	slowdown int
-	// extraMessageCost is further processor time for each received message.
-	extraMessageCost time.Duration
+	// extraMessageCost is further processor time for each received message, and extraSystemCallCost for each read and write.
+	extraMessageCost, extraSystemCallCost time.Duration
+	// stallProbability is the chance that a site's reply leaves stallDuration late.
+	stallProbability float64
 }
 
 // process runs its work in order, while it is not paused and its processor is free.
@@ -71,8 +76,10 @@ type process struct {
 	queue            []func()
 	busyUntil        time.Duration
 	isScheduled      bool
-	tasks            []*task
-	conns            []*conn
+	// quantumEndsAt is 0 unless the process has a core of sharedMachine.
+	quantumEndsAt time.Duration
+	tasks         []*task
+	conns         []*conn
 	// accept sets the handler of a connection that another process has opened.
 	accept func(*conn)
 	// afterWork, unless it is nil, follows each item of the queue.
@@ -124,8 +131,13 @@ func (p *process) enqueue(work func()) {
 		return
 	}
 	p.queue = append(p.queue, work)
-	if !p.isScheduled {
-		p.isScheduled = true
+	if p.isScheduled {
+		return
+	}
+	p.isScheduled = true
+	if p.sharedMachine != nil {
+		p.sharedMachine.requestCore(p)
+	} else {
 		p.schedule(p.busyUntil-p.now, p.runQueue)
 	}
 }
@@ -144,16 +156,37 @@ func (p *process) runQueue() {
 			p.afterWork()
 		}
 	}
-	p.isScheduled = len(p.queue) > 0 && !p.isPaused
-	if p.isScheduled {
+	hasCore := p.quantumEndsAt != 0
+	p.isScheduled = len(p.queue) > 0 && !p.isPaused || hasCore && p.now < p.busyUntil
+	switch {
+	case p.isScheduled && hasCore && p.busyUntil >= p.quantumEndsAt:
+		p.schedule(p.busyUntil-p.now, p.yieldCore)
+	case p.isScheduled:
 		p.schedule(p.busyUntil-p.now, p.runQueue)
+	case hasCore:
+		p.quantumEndsAt = 0
+		p.sharedMachine.releaseCore()
 	}
+}
+
+// yieldCore ends a quantum.
+func (p *process) yieldCore() {
+	if m := p.sharedMachine; len(m.runQueue) > 0 && len(p.queue) > 0 {
+		m.runQueue = append(m.runQueue, p)
+		m.releaseCore()
+		return
+	}
+	p.quantumEndsAt = p.now + schedulingQuantum
+	p.runQueue()
 }
 
 // spendTime delays the process's later work by cost.
 func (p *process) spendTime(cost time.Duration) {
 	p.processorTime += cost
 	p.busyUntil = max(p.busyUntil, p.now) + cost*time.Duration(1+p.slowdown)
+	if p.sharedMachine != nil {
+		p.busyUntil += p.sharedMachine.drawInterruption(cost)
+	}
 }
 
 func (p *process) runAfter(delay time.Duration, work func()) {

@@ -44,6 +44,8 @@ type simulator struct {
 	currentTask *task
 	// traceHash covers the time of every event, every encoded message and every answer.
 	traceHash uint64
+	// isUnchecked turns off the checks of the replies and answers, which take most of a large benchmark's time.
+	isUnchecked bool
 	// violation is the first broken promise. It ends the run.
 	violation error
 	// log is nil, or receives the faults and the results of the queries.

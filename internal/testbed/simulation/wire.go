@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -10,6 +11,9 @@ import (
 )
 
 // This file is all that the simulation knows of the encoding of requests and replies.
+
+// stallDuration is that of the benchmark.
+const stallDuration = 5 * time.Second
 
 // streamRecorder passes each reply that leaves a site to the checker. It implements site.ReplyWriter.
 type streamRecorder struct {
@@ -29,7 +33,7 @@ func (s *siteProcess) newStreamHandler(opened *conn) transport.Handler {
 	handler := s.responder.AcceptStream(recorder)
 	handleMessage := handler.OnMessage
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
-		if kind == wire.KindRequest {
+		if kind == wire.KindRequest && !s.isUnchecked {
 			request := require.Value(wire.ParseRequest(payload))
 			recorder.queryHashes[request.ID] = request.QueryHash
 		}
@@ -39,7 +43,18 @@ func (s *siteProcess) newStreamHandler(opened *conn) transport.Handler {
 }
 
 func (r *streamRecorder) WriteReply(requestID uint64, message []byte) {
+	if probability := r.node.stallProbability; probability > 0 && r.node.random.Float64() < probability {
+		r.conn.runAfter(stallDuration, func() { r.sendReply(requestID, message) })
+	} else {
+		r.sendReply(requestID, message)
+	}
+}
+
+func (r *streamRecorder) sendReply(requestID uint64, message []byte) {
 	if r.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, requestID, len(message)), message) != nil {
+		return
+	}
+	if r.node.isUnchecked {
 		return
 	}
 	r.conn.checkDisclosure(message)
