@@ -37,6 +37,7 @@ type Machine struct {
 	// secondPathResumesAt is in the future while the network has no spare credit.
 	secondPathResumesAt time.Duration
 	losses              lossHistory
+	relayDelays         relayDelays
 	// suspendedAt is the time of the last Suspend, or 0.
 	suspendedAt time.Duration
 	// entryCount is that of the topology.
@@ -82,10 +83,11 @@ type RelayConn struct {
 	wasResponsive bool
 	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
 	roundInterval, slack time.Duration
+	relayDelay
 	// startInterval is the length of the first rounds of a large network, until a response gives the actual one.
 	startInterval time.Duration
-	// isInLargeNetwork is set if the rounds are long at any load, because of the number of sites.
-	isInLargeNetwork bool
+	// maxInterval is the longest round. Above wire.MaxRoundInterval, the rounds are long at any load, because of the number of sites.
+	maxInterval time.Duration
 	// lacksSpareCredit, isSufficient and isCongested are the reports of the last response.
 	lacksSpareCredit, isSufficient, isCongested bool
 	isClosed                                    bool
@@ -98,19 +100,18 @@ func (r *RelayConn) isReachable() bool {
 // getTimeout returns the time after which the relay's first response is overdue.
 func (r *RelayConn) getTimeout() time.Duration {
 	timeout := r.latency.GetTimeoutWithMargin(gather.RetransmissionGrace) + r.slack
-	// Leaving a loaded relay halves the batches of both, so it gets time for the three writes that may be paced.
-	if r.lacksSpareCredit || r.isInLargeNetwork {
-		timeout += 3 * max(r.roundInterval, r.startInterval)
+	// Leaving a loaded relay halves the batches of both, so it gets time for the three writes that may be paced, or for its queues.
+	if r.lacksSpareCredit || r.maxInterval > wire.MaxRoundInterval {
+		timeout += 3 * max(r.roundInterval, r.startInterval, min(wire.IntervalPerQueueingDelay*r.queueingDelay, r.maxInterval))
 	}
 	return timeout
 }
 
 // expectRounds takes the size of the network before each request.
 func (r *RelayConn) expectRounds(siteCount int, now time.Duration) {
-	maxInterval := wire.GetMaxRoundInterval(siteCount)
-	r.isInLargeNetwork = maxInterval > wire.MaxRoundInterval
-	if r.isInLargeNetwork && now-r.respondedAt >= gather.MinSiteTimeout {
-		r.startInterval = maxInterval
+	r.maxInterval = wire.GetMaxRoundInterval(siteCount)
+	if r.maxInterval > wire.MaxRoundInterval && now-r.respondedAt >= gather.MinSiteTimeout {
+		r.startInterval = r.maxInterval
 	}
 }
 

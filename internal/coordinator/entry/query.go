@@ -137,6 +137,7 @@ func (q *Query) releaseMemory() {
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
 	m.lastQueryID++
+	m.compareRelays(now)
 	planned := m.getRoutes(sites, now)
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
@@ -205,6 +206,6 @@ func (m *Machine) sendGather(sent *plan, request *wire.Gather, now time.Duration
 	if relay.unansweredSince == 0 {
 		relay.unansweredSince = now
 	}
-	request.Slot, request.Slack = sent.slot, m.assignSlack(sent)
+	request.Slot, request.Slack, request.NetworkQueueingDelay = sent.slot, m.assignSlack(sent), m.relayDelays.medianQueueingDelay
 	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), request))
 }

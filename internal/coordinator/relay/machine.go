@@ -82,7 +82,7 @@ func NewMachine(settings Settings) *Machine {
 	return &Machine{
 		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definitions.GetRequiredID()}),
 		scatters: make([]*scatter, maxScatterCount), oldestID: 1, deferredResponses: deferredResponses{flushAt: Never},
-		rounds: rounds{sendAt: Never, passAt: Never, wakeAt: Never, roundInterval: settings.MinRoundInterval, spareCredit: settings.SecondPathRate},
+		rounds: rounds{sendAt: Never, passAt: Never, wakeAt: Never, roundSchedule: roundSchedule{roundInterval: settings.MinRoundInterval}, spareCredit: settings.SecondPathRate},
 	}
 }
 

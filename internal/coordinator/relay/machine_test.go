@@ -33,9 +33,9 @@ type fixture struct {
 	// gathers is indexed by query id.
 	gathers      []*sentGather
 	lastPresence wire.Presence
-	// slack and rosterSize are those of later gathers.
-	rosterSize uint32
-	slack      time.Duration
+	// slack, networkDelay and rosterSize are those of later gathers.
+	rosterSize          uint32
+	slack, networkDelay time.Duration
 }
 
 type delivery struct {
@@ -98,7 +98,7 @@ func (f *fixture) sendGather(slot wire.PlanSlot, mode wire.GatherMode, siteNames
 		plan.Targets = append(plan.Targets, wire.Target{Name: name, Incarnation: 1})
 	}
 	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID()})
-	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Slack: f.slack, Body: body}
+	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Slack: f.slack, Body: body, NetworkQueueingDelay: f.networkDelay}
 	sent := &sentGather{sentAt: f.now, statuses: make([]wire.ItemKind, len(siteNames)), latencies: make([]time.Duration, len(siteNames))}
 	f.gathers = append(f.gathers, sent)
 	require.NoError(f.t, f.ReceiveFromEntry(f.entry, wire.KindPlan, wire.Marshal(plan), f.now))

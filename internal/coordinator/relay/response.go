@@ -140,6 +140,7 @@ func (m *Machine) sendResponse(s *scatter, now time.Duration) {
 		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
 		IsSufficient: s.isSufficient, IsCongested: m.isCongested(),
 		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, HoldTime: max(s.sentAt-s.startedAt, 0), Items: s.items,
+		QueueingDelay: max(m.queueingDelay, 1),
 	}))
 	s.items = s.items[:0]
 }

@@ -11,27 +11,18 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// intervalPerQueueingDelay is the ratio of the round interval to the queueing delay of a
-// round's replies. A write costs far more than a request, so slow receivers get larger batches.
-const intervalPerQueueingDelay = 8
-
 // maxRetransmissionWait is how much longer the first round of the only path may wait for the reply to a retransmission.
 const maxRetransmissionWait = 8 * time.Millisecond
-
-// maxQueriesPerRoundWithPass keeps a pass from waking most sites a second time in each round.
-const maxQueriesPerRoundWithPass = 30
 
 // rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
 	pacer transport.Pacer
 	// A scatter needs the next round at sendAt, and the pacing allows it at nextRoundAt.
 	sendAt, nextRoundAt time.Duration
-	roundInterval       time.Duration
-	// A long round has one pass for retransmissions, from earliestPassAt on. passAt is when one needs it. Both can be Never.
+	// A long round has passes for retransmissions, the next from earliestPassAt on. passAt is when one is needed, or Never.
 	earliestPassAt, passAt time.Duration
-	// queueingDelay follows the median over the sites, so that a few slow ones do not move it.
-	queueingDelay time.Duration
-	wakeAt        time.Duration
+	roundSchedule
+	wakeAt time.Duration
 	// resumedAt is the end of the last stall of this process, during which it read no reply.
 	resumedAt time.Duration
 	// spareCredit is a token bucket of gathers, last refilled at refilledAt.
@@ -40,24 +31,6 @@ type rounds struct {
 	// The latest period without spare credit began at saturatedSince, and its last gather came at saturatedAt.
 	saturatedSince, saturatedAt time.Duration
 	load                        networkLoad
-}
-
-func (m *Machine) recordQueueingDelay(delay time.Duration) {
-	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
-	m.queueingDelay = min(m.queueingDelay, m.load.getMaxRoundInterval()/intervalPerQueueingDelay)
-	m.updateRoundInterval()
-}
-
-// updateRoundInterval also follows the load, because the queueing delay alone
-// reacts late, and settles at an interval that keeps the processor nearly saturated.
-func (m *Machine) updateRoundInterval() {
-	interval := (intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond)
-	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
-	// A round costs more in a larger network, where the same delay is therefore more likely a queue.
-	if m.spareCredit >= 1 {
-		interval = min(time.Duration(float64(interval)*m.load.getSizeFactor()/3), interval)
-	}
-	m.roundInterval = max(interval, m.load.getRoundInterval(), m.MinRoundInterval)
 }
 
 // spendSpareCredit counts a gather, and reports whether the relay has spare credit.
@@ -122,9 +95,9 @@ func (m *Machine) Tick(now time.Duration) {
 		return !s.isActive
 	})
 	if isPass {
-		m.earliestPassAt = Never
+		m.earliestPassAt = now + m.MinRoundInterval
 	} else if m.RequestCount > previousCount {
-		m.nextRoundAt, m.earliestPassAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now), now+max(m.roundInterval/2, m.MinRoundInterval)
+		m.nextRoundAt, m.earliestPassAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now), now+m.MinRoundInterval
 	}
 	if now >= m.flushAt {
 		m.flushResponses(now)
@@ -136,7 +109,7 @@ func (m *Machine) Tick(now time.Duration) {
 // planPass returns passAt for retransmissions that are due from retransmitAt on.
 func (m *Machine) planPass(retransmitAt time.Duration) time.Duration {
 	passAt := max(retransmitAt, m.earliestPassAt)
-	if passAt > m.nextRoundAt-m.MinRoundInterval || m.load.countQueries(m.roundInterval) > maxQueriesPerRoundWithPass {
+	if passAt > m.nextRoundAt-m.MinRoundInterval || !m.allowsPasses() {
 		return Never
 	}
 	return passAt
@@ -200,6 +173,10 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	case state.status != wire.ItemNone:
 	case now < lateAt:
 		s.checkAt = min(s.checkAt, lateAt)
+		// The other sites' replies must not wait for the round that retransmits.
+		if overdueAt := state.getSendTime(timeout); state.requestCount == 1 && now < overdueAt {
+			s.checkAt = min(s.checkAt, overdueAt)
+		}
 	default:
 		s.setStatus(state, wire.ItemLate)
 		if stream.acknowledgedID < state.firstRequestID {
@@ -208,9 +185,9 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	}
 }
 
-// getLateTime returns when the reply on stream is late for s. Longer rounds show that most sites queue, so it must be later than that.
+// getLateTime returns when the reply on stream is late for s.
 func (m *Machine) getLateTime(s *scatter, stream *Stream, now time.Duration) time.Duration {
-	return cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.roundInterval - m.MinRoundInterval
+	return cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.lateMargin
 }
 
 // getSendTime returns when the next request is due. The interval doubles from the third request on.

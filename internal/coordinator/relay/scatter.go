@@ -88,6 +88,7 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 	m.closeExpired(now)
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
 	m.load.recordGather(source.rosterSizes[gather.Slot], now)
+	m.recordNetworkDelay(gather.NetworkQueueingDelay, now)
 	m.updateRoundInterval()
 	targets := source.plans[gather.Slot]
 	if hasSpareCredit && gather.Slot != wire.SlotSingleUse && areMostRepliesLate(targets, now) {
@@ -214,7 +215,7 @@ func (m *Machine) addReply(s *scatter, source *Stream, position int, message []b
 	if len(reply) > 0 && (evidence.PeekState(reply) == evidence.Included || evidence.PeekState(reply) == evidence.Abstained) {
 		state.reportedBound = wire.ItemBound
 	}
-	if s.awaitedCount == 0 {
+	if s.awaitedCount == 0 || s.reportedStage >= stageStragglers {
 		m.respondOrDefer(s, now)
 	}
 	if s.pendingCount == 0 {

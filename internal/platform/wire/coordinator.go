@@ -168,6 +168,8 @@ type Gather struct {
 	Tokens evidence.TokenPair
 	// Body is the result of AppendRequestBody.
 	Body []byte
+	// NetworkQueueingDelay is the median of the relays' Response.QueueingDelay, or 0 if it is unknown.
+	NetworkQueueingDelay time.Duration
 }
 
 // AppendGather appends the encoding of gather.
@@ -182,7 +184,7 @@ func AppendGather(buffer []byte, gather *Gather) []byte {
 		}
 		buffer = varint.AppendBytes(buffer, token)
 	}
-	return varint.AppendBytes(buffer, gather.Body)
+	return appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay)
 }
 
 // ParseGather decodes a KindGather payload.
@@ -198,6 +200,7 @@ func ParseGather(payload []byte) (Gather, error) {
 		gather.Tokens.Add(-1-index, token)
 	}
 	gather.Body = reader.ReadBytes()
+	gather.NetworkQueueingDelay = readTrailingDelay(&reader)
 	return gather, skipUnknownFields(&reader)
 }
 
@@ -224,6 +227,8 @@ type Response struct {
 	Elapsed, HoldTime time.Duration
 	// Items is a series of AppendItem results.
 	Items []byte
+	// QueueingDelay is the median by which the replies to the relay's rounds exceed their least latency, or 0 if it is unknown.
+	QueueingDelay time.Duration
 }
 
 // AppendResponse appends the encoding of response.
@@ -235,7 +240,7 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 	} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	return varint.AppendBytes(buffer, response.Items)
+	return appendTrailingDelay(varint.AppendBytes(buffer, response.Items), response.QueueingDelay)
 }
 
 // ParseResponse decodes a KindResponse payload.
@@ -246,6 +251,7 @@ func ParseResponse(payload []byte) (Response, error) {
 	response.HasSpareCredit, response.IsSufficient, response.IsCongested = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	response.RoundInterval, response.Elapsed = readInterval(&reader), time.Duration(reader.ReadUint())*time.Millisecond
 	response.HoldTime, response.Items = readInterval(&reader), reader.ReadBytes()
+	response.QueueingDelay = readTrailingDelay(&reader)
 	return response, skipUnknownFields(&reader)
 }
 
@@ -313,6 +319,26 @@ func GetMaxRoundInterval(siteCount int) time.Duration {
 
 func readInterval(reader *varint.Reader) time.Duration {
 	return time.Duration(min(reader.ReadUint(), uint64(2*MaxRoundInterval.Milliseconds()))) * time.Millisecond
+}
+
+// IntervalPerQueueingDelay is the ratio of the round interval to the queueing delay of the network.
+// A write costs far more than a request, so slow receivers get larger batches.
+const IntervalPerQueueingDelay = 8
+
+// delayUnit is the resolution of a queueing delay in a message.
+const delayUnit = 100 * time.Microsecond
+
+// appendTrailingDelay rounds up, so that a known delay does not become 0.
+func appendTrailingDelay(buffer []byte, delay time.Duration) []byte {
+	return binary.AppendUvarint(buffer, uint64((delay+delayUnit-1)/delayUnit))
+}
+
+// readTrailingDelay returns 0 at the end of a message of network version 4.
+func readTrailingDelay(reader *varint.Reader) time.Duration {
+	if reader.Len() == 0 {
+		return 0
+	}
+	return time.Duration(min(reader.ReadUint(), uint64(2*MaxRoundInterval/delayUnit))) * delayUnit
 }
 
 // NewPacing returns the pacing of a relay's rounds, and of the writes between it and an entry.

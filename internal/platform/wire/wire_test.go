@@ -14,20 +14,27 @@ var (
 	sampleRequest = Request{ID: 300, QueryHash: QueryHash{9}, Definition: DefinitionID{4}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")}
 	sampleGather  = Gather{
 		QueryID: 7, RequestIndex: 59, Slot: SlotSecondPath, Mode: ModeBounds, Remaining: 1900 * time.Millisecond, Body: AppendRequestBody(nil, &sampleRequest),
-		Tokens: evidence.TokenPair{Tokens: [2]evidence.Token{{1}, {2}}, SiteIndexes: [2]int{-1, -2}, Count: 2},
+		Tokens: evidence.TokenPair{Tokens: [2]evidence.Token{{1}, {2}}, SiteIndexes: [2]int{-1, -2}, Count: 2}, NetworkQueueingDelay: 2500 * time.Microsecond,
 	}
 	sampleResponse = Response{
 		QueryID: 7, RequestIndex: 59, ScatterID: 1 << 40, HasSpareCredit: true, RoundInterval: 10 * time.Millisecond, Elapsed: time.Second,
-		Items: AppendItem(nil, 3, ItemReply, []byte("reply")),
+		Items: AppendItem(nil, 3, ItemReply, []byte("reply")), QueueingDelay: 7 * time.Millisecond,
 	}
 )
 
 // checkCodec requires that payload parses as expected, also with a later release's field, and that no prefix of it parses.
-func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (Message, error), expected Message) {
+// The exceptions are earlierMessages, each of which lacks one more byte at the end.
+func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (Message, error), expected Message, earlierMessages ...Message) {
 	t.Helper()
 	for _, input := range [][]byte{payload, append(bytes.Clone(payload), 0xff, 1)} {
 		if parsed, err := parse(input); err != nil || !reflect.DeepEqual(parsed, expected) {
 			t.Errorf("parsed %+v with the error %v, expected %+v", parsed, err, expected)
+		}
+	}
+	for _, earlier := range earlierMessages {
+		payload = payload[:len(payload)-1]
+		if parsed, err := parse(payload); err != nil || !reflect.DeepEqual(parsed, earlier) {
+			t.Errorf("parsed %+v with the error %v, expected %+v", parsed, err, earlier)
 		}
 	}
 	for length := range payload {
@@ -42,8 +49,10 @@ func TestMessagesSkipUnknownFieldsAndRefuseTruncation(t *testing.T) {
 	demanding := sampleRequest
 	demanding.Demand = withholding.Demand{IsCommon: true, IsRepeated: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
 	checkCodec(t, AppendRequest(nil, &demanding), ParseRequest, demanding)
-	checkCodec(t, AppendGather(nil, &sampleGather), ParseGather, sampleGather)
-	checkCodec(t, AppendResponse(nil, &sampleResponse), ParseResponse, sampleResponse)
+	earlierGather, earlierResponse := sampleGather, sampleResponse
+	earlierGather.NetworkQueueingDelay, earlierResponse.QueueingDelay = 0, 0
+	checkCodec(t, AppendGather(nil, &sampleGather), ParseGather, sampleGather, earlierGather)
+	checkCodec(t, AppendResponse(nil, &sampleResponse), ParseResponse, sampleResponse, earlierResponse)
 	checkCodec(t, append(AppendReplyPrefix(nil, 300, 5), "reply"...), func(payload []byte) ([]any, error) {
 		id, reply, err := SplitReply(payload)
 		return []any{id, string(reply)}, err

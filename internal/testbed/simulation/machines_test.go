@@ -91,12 +91,12 @@ func BenchmarkSharedMachines(b *testing.B) {
 		for _, step := range []struct {
 			name                      string
 			stolenShare, slowestShare float64
-		}{{"no steal", 0, 0}, {"usual steal", 0.15, 0.4}, {"a starved machine", 0.15, 0.7}} {
+		}{{"no steal", 0, 0}, {"usual steal", 0.2, 0.45}, {"a starved machine", 0.2, 0.7}} {
 			for index, m := range machines {
 				if m.stolenShare = step.stolenShare; index == len(machines)/2 {
 					m.stolenShare = step.slowestShare
 				}
-				m.meanStealTime = time.Duration(float64(4*time.Millisecond) / (1 - m.stolenShare))
+				m.meanStealTime = time.Duration(float64(5*time.Millisecond) / (1 - m.stolenShare))
 			}
 			c.sendLoad(driver, float64(*queryRate), warmUpTime)
 			fmt.Printf("%s: %s\n", step.name, c.measureLoad(driver, float64(*queryRate), loadTime))
