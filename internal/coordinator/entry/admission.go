@@ -111,6 +111,17 @@ func (a *admission) returnCredit(q *Query, isComplete bool, now time.Duration) {
 	a.grantCredit(now)
 }
 
+// returnCreditOfLongTail stops counting q as load once it has waited for its last sites as long as for all others.
+// A few slow machines cause that, and under a light load they would be no faster with fewer queries.
+func (m *Machine) returnCreditOfLongTail(q *Query, now time.Duration) {
+	if q.mostlyHeardAt == 0 && 3*q.repliedCount >= 2*len(q.sites) {
+		q.mostlyHeardAt = now
+	}
+	if m.relayDelays.isLightlyLoaded && q.mostlyHeardAt != 0 && now-q.admittedAt >= max(2*(q.mostlyHeardAt-q.admittedAt), flow.MaxQueueingDelay) {
+		m.returnCredit(q, true, now)
+	}
+}
+
 // updateShare follows each report of the network's load, for a query to siteCount sites.
 func (m *Machine) updateShare(siteCount int, now time.Duration) {
 	// A query waits for a round, for that of a retransmission, and for the writes to and from the relay.

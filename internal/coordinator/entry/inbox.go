@@ -109,7 +109,6 @@ func (q *Query) addItems(arrived *arrival) error {
 // recordFirstResponse takes the latency and the load of a planned relay.
 func (m *Machine) recordFirstResponse(q *Query, sent *request, response *wire.Response, now time.Duration) {
 	if response.ScatterID != 0 {
-		sent.recordDelays(response, now)
 		sent.relay.latency.Record(now-sent.sentAt-response.HoldTime, now)
 		if response.ScatterID > sent.relay.lastScatterID {
 			gatherCount := min(response.ScatterID-sent.relay.lastScatterID, uint64(4*m.peerCount))

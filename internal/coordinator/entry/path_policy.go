@@ -63,6 +63,7 @@ func (h *lossHistory) recordTimelyResponse(requestCount int) {
 // the other path has overtaken finds its query closed, so only the relay's silence shows its delay.
 func (m *Machine) recordPathQuality(source *RelayConn, response *wire.Response, now time.Duration) {
 	source.isSufficient, source.isCongested = response.IsSufficient, response.IsCongested
+	m.relayDelays.recordDelays(source, response, now)
 	m.losses.recordCongestionReport(response.IsCongested)
 	if response.IsCongested { // Its delays are no losses.
 		return

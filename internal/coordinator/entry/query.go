@@ -33,6 +33,8 @@ type Query struct {
 
 	submittedAt, admittedAt time.Duration
 	hasCredit, isClosed     bool
+	// mostlyHeardAt is 0 until Advance has found the replies of two thirds of the sites.
+	mostlyHeardAt time.Duration
 	// hasRecord is set by NewRecord, whose result then owns the memory of the replies.
 	hasRecord bool
 	// confirmed is the newest roster passed to ConfirmRoster.
@@ -145,6 +147,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 		body:  q.encodeBody(planned.adjustDemand(q.Demand, now)),
 	}
 	m.queries[q.id], q.decoder = q, &m.decoder
+	m.relayDelays.recordStart(q)
 	for index, plan := range planned.plans {
 		q.requests[index].plan = plan
 		if m.shouldSendPlan(planned, plan, now) {

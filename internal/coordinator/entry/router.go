@@ -135,14 +135,17 @@ func (r *router) listHolders(site *roster.Site, now time.Duration) []*RelayConn 
 	return sortRelays(holders, site, now)
 }
 
-// sortRelays puts responsive relays first, then those whose stream works, then those of the site's region, and then sorts by name. Without
-// a second path every entry thus uses the same relay, and a site gets one series of batches instead of two.
+// sortRelays puts responsive relays first, then those whose stream works, then those without a standing queue, then those of the site's region,
+// and then sorts by name. Without a second path every entry thus uses the same relay, and a site gets one series of batches instead of two.
 func sortRelays(relays []*RelayConn, site *roster.Site, now time.Duration) []*RelayConn {
 	rank := func(relay *RelayConn) (rank int) {
 		if !relay.isResponsive(now) {
-			rank += 4
+			rank += 8
 		}
 		if slices.Contains(relay.presence.UnresponsiveSites, site.Name) {
+			rank += 4
+		}
+		if relay.isAvoided {
 			rank += 2
 		}
 		if relay.Region != site.Region {

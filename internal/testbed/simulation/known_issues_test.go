@@ -84,24 +84,3 @@ func TestKnownIssueFailedEntryTierFailsQueriesWithALateSite(t *testing.T) {
 	}))
 	require.KnownIssue(t, result.err != nil, false, true)
 }
-
-// The coordinators of one region still respond, but cannot keep up. Its sites also have streams to their
-// healthy backup region, so the queries at the other coordinators could all be answered.
-func TestKnownIssueSlowCoordinatorsFailQueries(t *testing.T) {
-	t.Parallel()
-	c := newCluster(*firstSeed, 5, 20, nil)
-	slow := c.coordinators[:coordinatorsPerRegion]
-	var responses []*response
-	require.NoError(t, c.runScenario(func(driver *task) {
-		c.sendLoad(driver, peakRate, 2*time.Second)
-		for _, node := range slow {
-			node.extraMessageCost = 2 * time.Millisecond
-		}
-		c.sendLoad(driver, peakRate, settleTime, slow...)
-		responses = c.sendLoad(driver, peakRate, 4*time.Second, slow...)
-		c.waitForResults(driver)
-	}))
-	summary := summarizeLatency(responses)
-	t.Logf("%d of %d queries failed", summary.failureCount, summary.count)
-	require.KnownIssue(t, summary.failureCount > 0, false, true)
-}
