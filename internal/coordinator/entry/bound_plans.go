@@ -43,12 +43,20 @@ func (r *routes) planBounds(now time.Duration) {
 			}
 		}
 	}
-	for index, site := range r.roster.Sites {
-		for slot := range holders {
-			isReported := slot == int(wire.SlotFirstPath) && len(r.paths[index]) > 0 && r.plans[r.paths[index][0].planIndex].hasTokens
-			if holder := holders[slot][site.Region]; holder != nil && !isReported {
-				holder.boundTargets, holder.boundIndexes = append(holder.boundTargets, newTarget(site)), append(holder.boundIndexes, index)
+	for slot := range holders {
+		var holder *plan
+		for index, site := range r.roster.Sites {
+			if index == 0 || site.Region != r.roster.Sites[index-1].Region {
+				holder = holders[slot][site.Region]
 			}
+			isReported := slot == int(wire.SlotFirstPath) && len(r.paths[index]) > 0 && r.plans[r.paths[index][0].planIndex].hasTokens
+			if holder == nil || isReported {
+				continue
+			}
+			if holder.boundIndexes == nil {
+				holder.boundIndexes = make([]int, 0, typicalRegionSize)
+			}
+			holder.boundIndexes = append(holder.boundIndexes, index)
 		}
 	}
 }

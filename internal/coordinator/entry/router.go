@@ -13,6 +13,9 @@ import (
 // pathCount is the number of relays through which a site is asked at once.
 const pathCount = 2
 
+// typicalRegionSize is the initial capacity of a plan's lists of sites.
+const typicalRegionSize = 24
+
 // router knows which relays are reachable, and which of them have a stream of each site.
 type router struct {
 	detector
@@ -47,12 +50,6 @@ func (p *plan) hasSameContent(other *plan) bool {
 
 func newTarget(site *roster.Site) wire.Target {
 	return wire.Target{Name: site.Name, Incarnation: site.Incarnation, CatalogDigest: site.CatalogDigest}
-}
-
-func (p *plan) addSite(index int, site *roster.Site) (position int) {
-	p.targets = append(p.targets, newTarget(site))
-	p.siteIndexes = append(p.siteIndexes, index)
-	return len(p.targets) - 1
 }
 
 // path is a site's position in one of a list of plans, or of a query's requests.
@@ -138,23 +135,32 @@ func (r *router) listHolders(site *roster.Site, now time.Duration) []*RelayConn 
 // sortRelays puts responsive relays first, then those whose stream works, then those without a standing queue, then those of the site's region,
 // and then sorts by name. Without a second path every entry thus uses the same relay, and a site gets one series of batches instead of two.
 func sortRelays(relays []*RelayConn, site *roster.Site, now time.Duration) []*RelayConn {
-	rank := func(relay *RelayConn) (rank int) {
-		if !relay.isResponsive(now) {
-			rank += 8
+	// An insertion sort computes each rank once, and a site has few relays.
+	ranks := make([]int, 0, 8)
+	for index, relay := range relays {
+		rank := rankRelay(relay, site, now)
+		for ranks = append(ranks, rank); index > 0 && (ranks[index-1] > rank || ranks[index-1] == rank && relays[index-1].Name > relay.Name); index-- {
+			relays[index], ranks[index] = relays[index-1], ranks[index-1]
 		}
-		if slices.Contains(relay.presence.UnresponsiveSites, site.Name) {
-			rank += 4
-		}
-		if relay.isAvoided {
-			rank += 2
-		}
-		if relay.Region != site.Region {
-			rank++
-		}
-		return rank
+		relays[index], ranks[index] = relay, rank
 	}
-	slices.SortFunc(relays, func(a, b *RelayConn) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Name, b.Name)) })
 	return relays
+}
+
+func rankRelay(relay *RelayConn, site *roster.Site, now time.Duration) (rank int) {
+	if !relay.isResponsive(now) {
+		rank += 8
+	}
+	if slices.Contains(relay.presence.UnresponsiveSites, site.Name) {
+		rank += 4
+	}
+	if relay.isAvoided {
+		rank += 2
+	}
+	if relay.Region != site.Region {
+		rank++
+	}
+	return rank
 }
 
 func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
@@ -180,14 +186,12 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 		relays = r.listPlannedRelays(relays[:0], site, built.streams[index], now)
 		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]
 		for slot := range built.paths[index] {
-			built.plans, built.paths[index][slot] = addToPlans(built.plans, relays[slot], wire.PlanSlot(slot), index, site)
+			built.plans, built.paths[index][slot] = addSiteIndex(built.plans, relays[slot], wire.PlanSlot(slot), index)
 		}
 		built.hasPreviousPlans[index] = index > 0 && haveSamePlans(built.paths[index], built.paths[index-1])
 	}
-	for _, added := range built.plans {
-		added.rosterSize = uint32(len(sites.Sites))
-	}
 	built.planBounds(now)
+	built.setTargets(r.routes)
 	return built
 }
 
@@ -207,17 +211,54 @@ func (r *router) listPlannedRelays(relays []*RelayConn, site *roster.Site, strea
 	return sortRelays(relays, site, now)
 }
 
-// addToPlans adds a site to the plan of relay and slot, which it appends if there is none.
+// setTargets gives each plan the targets of its indexes. Most changes of the routes move
+// one site, so the other plans share theirs with those of previous, which may be nil.
+func (r *routes) setTargets(previous *routes) {
+	type planKey struct {
+		relay *RelayConn
+		slot  wire.PlanSlot
+	}
+	previousPlans := make(map[planKey]*plan, len(r.plans))
+	if previous != nil && previous.roster == r.roster {
+		for _, old := range previous.plans {
+			previousPlans[planKey{old.relay, old.slot}] = old
+		}
+	}
+	for _, built := range r.plans {
+		built.rosterSize = uint32(len(r.roster.Sites))
+		if old := previousPlans[planKey{built.relay, built.slot}]; old != nil && slices.Equal(old.siteIndexes, built.siteIndexes) && slices.Equal(old.boundIndexes, built.boundIndexes) {
+			built.targets, built.boundTargets = old.targets, old.boundTargets
+		} else {
+			built.targets, built.boundTargets = r.listTargets(built.siteIndexes), r.listTargets(built.boundIndexes)
+		}
+	}
+}
+
+func (r *routes) listTargets(siteIndexes []int) []wire.Target {
+	targets := make([]wire.Target, len(siteIndexes))
+	for position, index := range siteIndexes {
+		targets[position] = newTarget(r.roster.Sites[index])
+	}
+	return targets
+}
+
+// addToPlans is addSiteIndex that also adds the target.
 func addToPlans(plans []*plan, relay *RelayConn, slot wire.PlanSlot, siteIndex int, site *roster.Site) ([]*plan, path) {
+	plans, added := addSiteIndex(plans, relay, slot, siteIndex)
+	plans[added.planIndex].targets = append(plans[added.planIndex].targets, newTarget(site))
+	return plans, added
+}
+
+// addSiteIndex adds a site to the plan of relay and slot, which it appends if there is none.
+func addSiteIndex(plans []*plan, relay *RelayConn, slot wire.PlanSlot, siteIndex int) ([]*plan, path) {
 	// The sites of a region tend to be adjacent, so the search starts at the end.
 	planIndex := len(plans) - 1
 	for planIndex >= 0 && (plans[planIndex].relay != relay || plans[planIndex].slot != slot) {
 		planIndex--
 	}
 	if planIndex < 0 {
-		const typicalSiteCount = 16
-		added := &plan{relay: relay, slot: slot, targets: make([]wire.Target, 0, typicalSiteCount), siteIndexes: make([]int, 0, typicalSiteCount)}
-		planIndex, plans = len(plans), append(plans, added)
+		planIndex, plans = len(plans), append(plans, &plan{relay: relay, slot: slot, siteIndexes: make([]int, 0, typicalRegionSize)})
 	}
-	return plans, path{planIndex, plans[planIndex].addSite(siteIndex, site)}
+	plans[planIndex].siteIndexes = append(plans[planIndex].siteIndexes, siteIndex)
+	return plans, path{planIndex, len(plans[planIndex].siteIndexes) - 1}
 }
