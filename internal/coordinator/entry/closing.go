@@ -64,6 +64,7 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if state := q.routes.roster.DefinitionState; !state.Allows(q.Definition.Key) {
 		return Progress{Err: fmt.Errorf("the profile was read before the network switched to definition %s", state.Active.FormatHex())}
 	}
+	m.wakeUpDelay.recordWakeUp(q.wakeAt, now)
 	m.returnCreditOfLongTail(q, now)
 	progress := m.stepQuery(q, storeReturnedAt, now)
 	q.wakeAt = progress.WakeAt

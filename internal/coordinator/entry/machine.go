@@ -37,6 +37,7 @@ type Machine struct {
 	// secondPathResumesAt is in the future while the network has no spare credit.
 	secondPathResumesAt time.Duration
 	losses              lossHistory
+	wakeUpDelay         wakeUpDelay
 	relayDelays         relayDelays
 	// suspendedAt is the time of the last Suspend, or 0.
 	suspendedAt time.Duration

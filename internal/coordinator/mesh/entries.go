@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	roundTripTolerance = 10 * time.Millisecond
 	// maxClockDrift is the most by which an entry's clock falls behind between two of its statuses.
 	maxClockDrift = time.Millisecond
+	// A query waits about wakeUpsPerQuery times for its entry's processor. A wake-up within usualWakeUpDelay shows no lack of one.
+	wakeUpsPerQuery, usualWakeUpDelay = 8, 2 * time.Millisecond
 )
 
 // entryTable holds the connections on which a coordinator forwards requests, and those requests.
@@ -142,13 +145,20 @@ func (t *entryTable) listUsable(topology *Topology, now time.Duration) []*entryC
 }
 
 // chooseEntry returns the nearest of candidates in the best condition. Among equally near ones, a hash of affinity decides.
+//
+// A slow entry counts as more distant. All coordinators see the same delays, and would all move to one entry at
+// once, so affinity also weights the delays by 0.25 to 1.75.
 func chooseEntry(candidates []*entryConn, affinity string) *entryConn {
+	weight := 0.25 + 1.5*float64(xxhash.Sum64String(affinity))/math.MaxUint64
+	getDistance := func(conn *entryConn) time.Duration {
+		return conn.RoundTrip() + time.Duration(weight*wakeUpsPerQuery*float64(max(conn.status.WakeUpDelay-usualWakeUpDelay, 0)))
+	}
 	nearest := slices.MinFunc(candidates, func(a, b *entryConn) int {
-		return cmp.Or(a.getCondition()-b.getCondition(), cmp.Compare(a.RoundTrip(), b.RoundTrip()))
+		return cmp.Or(a.getCondition()-b.getCondition(), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 	chosen := nearest
 	for _, conn := range candidates {
-		isEqual := conn.getCondition() == nearest.getCondition() && conn.RoundTrip() <= nearest.RoundTrip()+roundTripTolerance
+		isEqual := conn.getCondition() == nearest.getCondition() && getDistance(conn) <= getDistance(nearest)+roundTripTolerance
 		if isEqual && xxhash.Sum64String(affinity+" "+conn.name) > xxhash.Sum64String(affinity+" "+chosen.name) {
 			chosen = conn
 		}

@@ -40,7 +40,7 @@ func TestConnectionsAreLinearAbove64Coordinators(t *testing.T) {
 func TestRequestGoesToTheNearestEntryInGoodHealth(t *testing.T) {
 	n := newTieredNetwork()
 	requireResult(t, n.forward("r1-c0"), "r0-c1", 4*testStep)
-	for _, health := range []Health{{}, {IsReady: true, IsOverloaded: true}, {IsReady: true, IsRecovering: true}} {
+	for _, health := range []Health{{}, {IsReady: true, IsOverloaded: true}, {IsReady: true, IsRecovering: true}, {IsReady: true, WakeUpDelay: 50 * time.Millisecond}} {
 		n.findNode("r0-c1").health = health
 		n.runFor(time.Second)
 		requireResult(t, n.forward("r1-c0"), "r4-c1", 4*testStep)

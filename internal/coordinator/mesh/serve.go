@@ -23,6 +23,8 @@ type Health struct {
 	IsReady, IsOverloaded bool
 	// IsRecovering is set while its queries may wait or fail, because it lacks the store or cannot tell yet which sites are offline.
 	IsRecovering bool
+	// WakeUpDelay is the mean time for which its queries have recently waited for a processor at each step, or 0 if that is unknown.
+	WakeUpDelay time.Duration `cbor:",omitempty"`
 }
 
 // entryStatus is the payload of kindEntryStatus.
@@ -129,6 +131,7 @@ func (n *Node) startServing(source *servedConn, request requestMessage) {
 func (t *servedTable) sendStatus(status entryStatus, topology *Topology, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.status.WakeUpDelay = status.WakeUpDelay // It changes at each poll, and is not urgent.
 	isChanged := status != t.status
 	t.status = status
 	for _, conn := range t.conns {
