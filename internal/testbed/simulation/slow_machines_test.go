@@ -26,29 +26,28 @@ func TestSlowCoordinatorsFailNoQuery(t *testing.T) {
 	}))
 	summary := summarizeLatency(responses)
 	t.Logf("median %v, p99 %v", summary.median, summary.p99)
-	require.Equal(t, summary.failureCount, 0)
+	requireNoFailure(t, responses, responses[0].sentAt)
 }
 
-// Every route to one region is slow at any load, so refusing queries would make none faster.
-func TestSlowMinorityOfRelaysCausesNoRefusal(t *testing.T) {
+// The first two regions share a starved machine, so one of them has only slow routes. Refusing queries would not shorten its rounds.
+func TestStarvedMachineCausesNoRefusal(t *testing.T) {
 	t.Parallel()
-	c := newCluster(*firstSeed, 7, 14, nil)
+	c := newCluster(*firstSeed, 8, 16, nil)
 	c.network.Entries = []string{"r003-c1"}
 	var responses []*response
 	require.NoError(t, c.runScenario(func(driver *task) {
 		healthy := c.findCoordinator("r003-c1")
 		avoided := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool { return node == healthy })
-		rate := float64(peakRate / 2 * len(c.coordinators))
+		rate := float64(peakRate * len(c.coordinators))
 		c.sendLoad(driver, rate, 2*time.Second, avoided...)
-		for _, delay := range []time.Duration{100, 140, 180, 180, 180} {
-			for _, node := range c.coordinators[:2*coordinatorsPerRegion] {
-				node.extraDelay = delay * time.Millisecond
-			}
-			responses = append(responses, c.sendLoad(driver, rate, time.Second, avoided...)...)
+		starved := &machine{simulator: c.simulator, idleCoreCount: 1, stolenShare: 0.92, meanStealTime: 60 * time.Millisecond}
+		for _, node := range c.coordinators[:2*coordinatorsPerRegion] {
+			node.sharedMachine, node.wakeUpCost = starved, time.Millisecond
 		}
+		responses = c.sendLoad(driver, rate, 4*time.Second, avoided...)
 		c.waitForResults(driver)
 	}))
 	summary := summarizeLatency(responses)
 	t.Logf("median %v, p99 %v", summary.median, summary.p99)
-	require.Equal(t, summary.failureCount, 0)
+	requireNoFailure(t, responses, responses[0].sentAt)
 }
