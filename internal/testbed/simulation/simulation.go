@@ -16,6 +16,7 @@
 //
 // Test flags: `-schedules 1 -seed N` prints a run's faults and results. `-v -run 'Latency|Messages' -sites N -regions N`
 // prints recovery times and message counts. `-bench SecondPath -benchtime 1x` compares the second paths under loss.
+// `-run NONE -bench SharedMachines -benchtime 1x -sites N -regions N -machines N -cores N` adds shared cores, steal time and stalled replies.
 package simulation
 
 import (
