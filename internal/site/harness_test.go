@@ -14,6 +14,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,8 @@ const (
 var testDefinition = sync.OnceValue(definition.DefaultDefinition)
 
 func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The heap is small, so the default spends a fifth of the time in the collector.
+	debug.SetMemoryLimit(2 << 30)
 	exitIfWorker()
 	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()

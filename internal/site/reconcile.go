@@ -128,7 +128,7 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	if s.loaded != nil {
 		s.loadedHead.Store(new(s.loaded.Head))
 	}
-	if s.reconciled.Swap(s.loaded) != s.loaded {
+	if s.reconciled.Swap(s.loaded) != s.loaded && s.ownsProcess {
 		go debug.FreeOSMemory() // It releases the version that s.loaded has replaced.
 	}
 	if err == nil {
@@ -339,7 +339,9 @@ func (s *site) loadHead() error {
 	if err == nil {
 		s.loaded = opened
 		s.loadedHead.Store(new(opened.Head))
-		debug.FreeOSMemory()
+		if s.ownsProcess {
+			debug.FreeOSMemory()
+		}
 	}
 	return err
 }
