@@ -59,7 +59,7 @@ It rolls back to no state from before a node's first vote. It found these mistak
 If a disk learned of a generation that another presumed disk predates, the two end up foreign to each other, and the operator must abandon one side. The simulation does that for the minority.
 
 Seeds 1 to 100,000 then had four failures. Two are the last mistakes above. In seed 77751 the lost history had a presumption too, and the returning node reported nothing, although its answers came back
-(`TestKnownIssueReturningNodeMissesARollback`). In seed 85891 the flag was used while the store was first founded, which founded two stores that only the operator can choose between.
+([fixed since](bugs/bug-lost-presumption-hides-rollback.md)). In seed 85891 the flag was used while the store was first founded, which founded two stores that only the operator can choose between ([a failed fix](bugs/bug-repeated-founding.md)).
 With all fixes, seeds 100,001 to 200,000 had no safety violation, and one more such founding (seed 173677).
 
 My first check allowed one raise of the suspension for each rollback. About one schedule in 10,000 still raised it twice, when a node restarted during the merge. Suppressing that

@@ -126,7 +126,6 @@ func BenchmarkRefill(b *testing.B) {
 }
 
 func TestEmptyNodeServesNewKeysBeforeItsRefill(t *testing.T) {
-	t.Parallel()
 	// With the default limits, the backlog takes over a minute to copy under the race detector.
 	limits := acceptor.DefaultLimits()
 	limits.PageEntryCount /= 8

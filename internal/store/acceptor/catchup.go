@@ -48,8 +48,10 @@ func (r *PullRequest) Outdated() <-chan struct{} { return r.outdated }
 type PullReply struct {
 	Status    PeerStatus
 	IsDamaged bool
-	// IsForeign is set if the two disks cannot be merged. Of the remaining fields, only History.Generations is then set.
+	// IsForeign is set if the two disks cannot be merged. Of the remaining fields, only History.Generations and History.Abandonments are then set.
 	IsForeign bool
+	// IsDeferred is set if the peer must first hear from other nodes. Only Membership follows.
+	IsDeferred bool `cbor:",omitempty"`
 	// If Membership differs from that of the request, only History follows.
 	Membership protocol.Membership
 	Vector     protocol.Vector
@@ -112,7 +114,7 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 		return nil, 0, fmt.Errorf("pull has the sender index %d and the vector %v in a store of nodes %v", request.SenderIndex, request.Vector, members)
 	}
 	reply = a.admitPull(request)
-	if reply.IsForeign || !reply.Membership.Equal(request.Membership) {
+	if reply.IsForeign || reply.IsDeferred || !reply.Membership.Equal(request.Membership) {
 		return reply, a.writeCount.Load(), nil
 	}
 	if request.IsSummary {
@@ -164,8 +166,8 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 		}
 		return a.newForeignReply()
 	}
-	if a.isFromAbandonedHistory(request.SenderIndex, request.History.HighWaterMarks) {
-		return a.newForeignReply()
+	if a.mayMissAbandonment(request.SenderIndex, request.History.HighWaterMarks) {
+		return &PullReply{IsDeferred: true, Membership: request.Membership}
 	}
 	if a.hasHistory() && len(request.History.Generations) > 0 {
 		a.mergeMembership(request.Membership)
@@ -187,7 +189,8 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 }
 
 func (a *Acceptor) newForeignReply() *PullReply {
-	return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true, History: History{Generations: a.metadata.Generations}}
+	history := History{Generations: a.metadata.Generations, Abandonments: a.metadata.Abandonments}
+	return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true, History: history}
 }
 
 func (a *Acceptor) newMembershipReply() *PullReply {

@@ -67,6 +67,9 @@ func (a *Acceptor) handlePublish(entries []protocol.DirectoryEntry, mayWrite Wri
 		switch heldVersion := a.getPublishedVersion(entry.Name); {
 		case entry.Version <= heldVersion:
 		case mayWrite(protocol.SpaceRegister, entry.Name) && a.isVersionPlausible(entry, heldVersion):
+			if entry.Name == kv.RestoreKey {
+				a.recordAbandonment(entry)
+			}
 			a.publish(entry)
 		default:
 			reply.Status = protocol.StatusUnavailable

@@ -42,6 +42,9 @@ func (a *Acceptor) IsFinal(key protocol.Key) bool { return a.loadHeader(key).isF
 // DropPresumptions makes the node forget which disks its recoveries took for current.
 func (a *Acceptor) DropPresumptions() { a.metadata.Presumptions = nil }
 
+// DropAbandonments makes the node forget which histories the clients have reported as lost.
+func (a *Acceptor) DropAbandonments() { a.metadata.Abandonments = nil }
+
 // ListRecords returns the value of each record on storage, with its chunks. That of a fence is nil.
 func ListRecords(storage Storage) map[protocol.Key]*protocol.Value {
 	reader, records := &Acceptor{storage: storage}, map[protocol.Key]*protocol.Value{}

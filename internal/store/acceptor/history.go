@@ -3,6 +3,8 @@ package acceptor
 import (
 	"errors"
 	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
 )
 
 // A store's history forks when its nodes go back to earlier disks, and confirm other writes than before.
@@ -42,6 +44,8 @@ type History struct {
 	// HighWaterMarks holds the highest high-water mark of each node that the disk knows, its own included.
 	// A node stores a peer's marks before that peer's records, so they bound the records.
 	HighWaterMarks []HighWaterMark
+	// Abandonments holds the latest ones, oldest first. It is never modified in place.
+	Abandonments []Abandonment `cbor:",omitempty"`
 }
 
 func getGenerationNumber(generations []Generation) uint64 {
@@ -78,6 +82,9 @@ func (g Generation) includes(disk History) bool {
 
 // canMerge reports whether two disks may exchange records.
 func canMerge(earlier, later History) bool {
+	if earlier.hasAbandoned(later) || later.hasAbandoned(earlier) {
+		return false
+	}
 	if getGenerationNumber(earlier.Generations) > getGenerationNumber(later.Generations) {
 		earlier, later = later, earlier
 	}
@@ -98,7 +105,7 @@ func (a *Acceptor) isSameStore(generations []Generation) bool {
 func (a *Acceptor) getHistory() History {
 	return History{
 		Generations: a.metadata.Generations, CollectedSessionIDs: a.metadata.CollectedSessionIDs,
-		Collections: a.metadata.Collections, HighWaterMarks: a.listHighWaterMarks(),
+		Collections: a.metadata.Collections, HighWaterMarks: a.listHighWaterMarks(), Abandonments: a.metadata.Abandonments,
 	}
 }
 
@@ -108,6 +115,7 @@ func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
 	if isChanged {
 		a.metadata.Generations = peer.Generations
 	}
+	isChanged = a.mergeAbandonments(peer.Abandonments) || isChanged
 	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
 }
 
@@ -123,11 +131,13 @@ func (a *Acceptor) shouldDeferPage(peerIndex int, reply *PullReply) bool {
 	}
 	isHistoryInDoubt := !a.hasHistory() && !status.IsRecovered && a.metadata.Version > 0
 	r.respondedPeers.Set(peerIndex, true)
-	if status.RestoreID == 0 && !isHistoryInDoubt {
-		return false
-	}
+	return (status.RestoreID != 0 || isHistoryInDoubt) && a.hasAwaitedPeer(r.respondedPeers) || a.mayMissAbandonment(peerIndex, reply.History.HighWaterMarks)
+}
+
+// hasAwaitedPeer reports whether a cold start needs a peer outside respondedPeers. The caller holds the mutex.
+func (a *Acceptor) hasAwaitedPeer(respondedPeers protocol.NodeSet) bool {
 	for index, name := range a.metadata.Members {
-		if index != a.selfIndex && !r.respondedPeers.Contains(index) && !a.isAbsent(name) {
+		if index != a.selfIndex && !respondedPeers.Contains(index) && !a.isAbsent(name) {
 			return true
 		}
 	}

@@ -36,10 +36,11 @@ type metadata struct {
 	HighWaterMark HighWaterMark `cbor:"Stamp"`
 	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
 	SeenHighWaterMarks []HighWaterMark `cbor:"SeenStamps"`
-	// CollectedSessionIDs, Collections and Generations are those of the History.
+	// CollectedSessionIDs, Collections, Generations and Abandonments are those of the History.
 	CollectedSessionIDs []uint64
 	Collections         []Collection
 	Generations         []Generation
+	Abandonments        []Abandonment `cbor:",omitempty"`
 	// Grants holds the grant of the highest incarnation that each node has claimed.
 	Grants []Grant
 	// Origin is zero, or the end of the peer's log that this log continues.

@@ -27,6 +27,9 @@ type Page struct {
 // OpenPage finds the entries of reply that are newer than the node's records.
 // Its error can be ErrForeignHistory, or wrap ErrRefillRequired.
 func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, error) {
+	if reply.IsDeferred {
+		return nil, ErrPageOutdated
+	}
 	entries, err := protocol.ParseEntries(reply.Entries)
 	if err != nil {
 		return nil, fmt.Errorf("log page: %w", err)
@@ -58,7 +61,7 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// The node may have adopted another peer's history since it sent request.
-	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History) || a.isFromAbandonedHistory(request.peerIndex, reply.History.HighWaterMarks)
+	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History)
 	if !isForeign && a.hasMembership(request.Membership) {
 		a.mergeRepliedMembership(reply)
 	}

@@ -172,23 +172,22 @@ func (a *Acceptor) mergePresumptions(others []Presumption) {
 	a.metadata.Presumptions = merged
 }
 
-// isRefutedBy reports whether listed is from a session before the presumed one, and above its disk.
+// isRefutedBy reports whether listed is above the presumed disk, and from a session that the presumed one does not lead to.
 func (p Presumption) isRefutedBy(listed HighWaterMark) bool {
-	return listed.Incarnation <= p.Incarnation && listed.SessionID != p.SessionID && p.HighWaterMark.isBelow(listed)
+	if listed.Incarnation <= p.Incarnation {
+		return listed.SessionID != p.SessionID && p.HighWaterMark.isBelow(listed)
+	}
+	// The lost history has taken the same step if it had a presumption too. A later presumption takes a further one.
+	hasClaimed := p.Incarnation >= p.HighWaterMark.Incarnation+presumedIncarnationStep
+	return hasClaimed && listed.Incarnation < p.Incarnation+presumedIncarnationStep && listed.PresumedSessionID != 0 && listed.PresumedSessionID != p.SessionID
 }
 
-// refutesPresumptions reports whether the highWaterMarks of the peer at peerIndex show that too many of the presumed disks were rolled back.
-// isReported selects the presumptions from before the latest version of kv.RestoreKey, and otherwise the later ones. The caller holds the mutex.
-func (a *Acceptor) refutesPresumptions(peerIndex int, highWaterMarks []HighWaterMark, isReported bool) bool {
-	a.extendPresumptions()
-	presumptions, rolledBackCount, spareCount := a.metadata.Presumptions, 0, 1
-	for index, latest := range presumptions[:min(len(presumptions), len(highWaterMarks))] {
-		// A peer's own high-water mark in a request can include writes that were never durable.
-		if index == peerIndex || (latest.RestoreVersion != a.directory.restoreVersion) != isReported {
-			continue
-		}
+// areRefuted reports whether too many of the disks in presumptions were rolled back. isRefuted decides that for the member at index.
+func areRefuted(presumptions []Presumption, isRefuted func(index int, presumed Presumption) bool) bool {
+	rolledBackCount, spareCount := 0, 1
+	for index, latest := range presumptions {
 		for _, presumed := range latest.listPresumed() {
-			if presumed.isRefutedBy(highWaterMarks[index]) {
+			if isRefuted(index, presumed) {
 				rolledBackCount++
 				if presumed.HasNoSpare {
 					spareCount = 0
@@ -200,18 +199,32 @@ func (a *Acceptor) refutesPresumptions(peerIndex int, highWaterMarks []HighWater
 	return rolledBackCount > spareCount
 }
 
-// isFromAbandonedHistory reports whether the peer at peerIndex returns with the writes whose loss a client has reported since the presumption.
-// Its registers could replace those of `token resume` and later commands, so its disk counts as foreign, and is salvaged.
-// A recovering node merges it instead, because its cold start may need that disk. The caller holds the mutex.
-func (a *Acceptor) isFromAbandonedHistory(peerIndex int, highWaterMarks []HighWaterMark) bool {
-	return a.recovery.isComplete && peerIndex >= 0 && a.isSilentSincePresumption(peerIndex, highWaterMarks) &&
-		a.refutesPresumptions(peerIndex, highWaterMarks, true) && len(a.loadReportedHighWaterMarks()) == 0
+// listPresumptions returns the Presumption of each member, or zero if its RestoreVersion does not pass isListed. The caller holds the mutex.
+func (a *Acceptor) listPresumptions(isListed func(restoreVersion uint64) bool) []Presumption {
+	a.extendPresumptions()
+	presumptions := slices.Clone(a.metadata.Presumptions)
+	for index, presumed := range presumptions {
+		if !isListed(presumed.RestoreVersion) {
+			presumptions[index] = Presumption{}
+		}
+	}
+	return presumptions
+}
+
+// refutesPresumptions reports whether the highWaterMarks of the peer at peerIndex refute the presumptions
+// since the latest version of kv.RestoreKey. The caller holds the mutex.
+func (a *Acceptor) refutesPresumptions(peerIndex int, highWaterMarks []HighWaterMark) bool {
+	presumptions := a.listPresumptions(func(restoreVersion uint64) bool { return restoreVersion == a.directory.restoreVersion })
+	return areRefuted(presumptions, func(index int, presumed Presumption) bool {
+		// A peer's own high-water mark in a request can include writes that were never durable.
+		return index != peerIndex && index < len(highWaterMarks) && presumed.isRefutedBy(highWaterMarks[index])
+	})
 }
 
 // checkPresumptions raises kv.RestoreKey if the highWaterMarks of the peer at peerIndex refute the presumptions.
 // The store may then have served without a confirmed write. The caller holds the mutex.
 func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMark) {
-	if a.refutesPresumptions(peerIndex, highWaterMarks, false) && !a.isLossReported() {
+	if a.refutesPresumptions(peerIndex, highWaterMarks) && !a.isLossReported() {
 		// Either node can be the one with the lost marks.
 		highest := resize(a.listHighWaterMarks(), len(highWaterMarks), HighWaterMark{})
 		for index, listed := range highWaterMarks {

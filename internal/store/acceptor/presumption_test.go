@@ -1,7 +1,6 @@
 package acceptor_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/collection"
-	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -240,66 +238,35 @@ func TestFaultModelCutOffClientConfirmsOldDisks(t *testing.T) {
 	require.Equal(t, s.holds(0, "answer"), true)
 }
 
-// publish gives nodes the directory entry called name at version.
-func (s *script) publish(t *testing.T, name string, version uint64, nodes ...int) {
-	for _, index := range nodes {
-		request := &protocol.Request{Operation: protocol.OperationPublish, Vector: s.getVector(index), Directory: []protocol.DirectoryEntry{{Name: name, Version: version}}}
-		reply, _ := s.nodes[index].HandleRequest(request, acceptor.AllowEveryWrite)
-		require.Equal(t, reply.Status, protocol.StatusOK)
+func TestReturningNodeRefutesPresumptionAfterLostPresumptions(t *testing.T) {
+	for lostPresumptionCount := 1; lostPresumptionCount <= 3; lostPresumptionCount++ {
+		s, present := newScript(100), []int{0, 1, 2, 3}
+		oldDisks := s.snapshotDisks()
+		for range lostPresumptionCount {
+			s.recoverAmong(s.applyFaults("rrrr-")...)
+		}
+		for _, index := range []int{4, 0, 1, 2, 3} {
+			s.start(index, s.disks[index])
+			s.recoverAll()
+		}
+		for _, index := range present {
+			s.start(index, oldDisks[index])
+		}
+		s.recoverAmong(present...)
+		for _, index := range slices.Repeat(present, 2) {
+			s.start(index, s.disks[index])
+			s.recoverAmong(present...)
+		}
+		// The nodes meet the returning one in turn, so that a majority votes throughout. It has stored the end of the lost presumptions.
+		s.start(4, s.disks[4])
+		s.nodes[4].DropPresumptions()
+		for _, index := range present {
+			s.pull(index, 4)
+			for range 3 {
+				s.pull(index, present...)
+			}
+		}
+		s.recoverAll()
+		s.expectLossReport(t, true)
 	}
-}
-
-// newScriptWithReportedLoss serves on four old disks, whose loss a client then reports. Only the absent node 4 holds "answer" and lostEntryName.
-func newScriptWithReportedLoss(t *testing.T) *script {
-	s := newScript(100)
-	oldDisks := s.snapshotDisks()
-	s.accept("answer", 1, 0, 1, 2, 3, 4)
-	s.publish(t, lostEntryName, 1, 0, 1, 2, 3, 4)
-	s.recoverAll()
-	for index, disk := range oldDisks[:4] {
-		s.start(index, disk)
-	}
-	s.recoverAmong(0, 1, 2, 3)
-	s.publish(t, kv.RestoreKey, 1, 0, 1, 2, 3)
-	return s
-}
-
-const lostEntryName = kv.DirectoryPrefix + "tokens"
-
-func (s *script) holdsLostEntry(index int) bool {
-	return s.disks[index].Get([]byte("h"+protocol.NewKey(protocol.SpaceDirectory, lostEntryName))) != nil
-}
-
-func TestNodeThatReturnsAfterAReportedLossAddsOnlyItsAnswers(t *testing.T) {
-	s := newScriptWithReportedLoss(t)
-	abandoned := s.disks[4]
-	s.start(4, abandoned)
-	openPage := func(reader, peer int) error {
-		request := s.nodes[reader].NewPullRequest(s.members[peer])
-		reply, _, err := s.nodes[peer].HandlePull(request)
-		_, err = s.nodes[reader].OpenPage(request, require.Value(reply, err))
-		return err
-	}
-	for index := range 4 {
-		require.Equal(t, errors.Is(openPage(index, 4), acceptor.ErrForeignHistory), true)
-		require.Equal(t, errors.Is(openPage(4, index), acceptor.ErrRefillRequired), index >= 2)
-	}
-
-	s.start(4, acceptortest.NewDisk(nil))
-	s.recoverAll()
-	require.NoError(t, s.nodes[4].CheckRecovered())
-	require.Value(s.nodes[4].Salvage(t.Context(), abandoned))
-	s.recoverAll()
-	require.Equal(t, s.holds(0, "answer"), true)
-	require.Equal(t, s.holdsLostEntry(0), false)
-	require.Equal(t, s.getRestoreVersion(0), 1)
-}
-
-// The second recovery replaces the presumptions that the returning node would refute.
-func TestKnownIssueReturningNodeReplacesLaterRegisters(t *testing.T) {
-	s := newScriptWithReportedLoss(t)
-	s.recoverAmong(s.applyFaults("rrrr-")...)
-	s.start(4, s.disks[4])
-	s.recoverAll()
-	require.KnownIssue(t, s.holdsLostEntry(0), false, true)
 }

@@ -229,7 +229,7 @@ func (a *Acceptor) finishCollection(sources []collection.Source, basis collectio
 			a.addCollections(peer.collections...)
 		}
 	}
-	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation, SessionID: a.sessionID}
+	a.metadata.HighWaterMark = a.newHighWaterMark()
 	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	// A cold start may have given up some of these writes.

@@ -60,9 +60,11 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	isPeerFirst := peerIndex < a.selfIndex && (reply.IsDamaged || r.damageReportCounts[peerIndex] != request.damageReportCount)
 	r.foreignPeers.Set(peerIndex, isForeign)
 	isIntact := reply.Status.getState(a.metadata.SeenHighWaterMarks[peerIndex]) >= collection.StateRestarted
-	isCurrent := reply.Status.IsRecovered || !isForeign && !reply.IsDamaged && isIntact
+	// An abandoned disk holds no write of the current history, so that the peers need not vote first.
+	votesWithoutNode := reply.Status.IsRecovered || reply.History.hasAbandoned(a.getHistory())
+	isCurrent := votesWithoutNode || !isForeign && !reply.IsDamaged && isIntact
 	r.sources.Set(peerIndex, isCurrent && (isForeign || request.IsDamaged && !isPeerFirst))
-	r.votingPeers.Set(peerIndex, reply.Status.IsRecovered)
+	r.votingPeers.Set(peerIndex, votesWithoutNode)
 	r.undamagedPeers.Set(peerIndex, !reply.IsDamaged)
 	nodeCount := len(a.metadata.Members)
 	hasSources := (r.sources&r.votingPeers).Len() >= protocol.GetQuorumSize(nodeCount) || r.sources.Len() == nodeCount-1

@@ -20,6 +20,8 @@ type HighWaterMark struct {
 	LogEnd uint64
 	// SessionID is that of the session that voted, or 0 in storage format 1.
 	SessionID uint64
+	// PresumedSessionID is the latest session, up to that one, that claimed with presumedIncarnationStep, or 0 if none is known.
+	PresumedSessionID uint64 `cbor:",omitempty"`
 }
 
 func (s HighWaterMark) isBelow(other HighWaterMark) bool {
@@ -34,12 +36,24 @@ func (a *Acceptor) freezeHighWaterMark() {
 	}
 }
 
+// newHighWaterMark returns that of the session whose recovery ends. The caller holds the mutex.
+func (a *Acceptor) newHighWaterMark() HighWaterMark {
+	r, previous := &a.recovery, a.listHighWaterMarks()[a.selfIndex]
+	highWaterMark := HighWaterMark{Incarnation: r.incarnation, SessionID: a.sessionID}
+	if r.incarnation >= r.previousIncarnation+presumedIncarnationStep {
+		highWaterMark.PresumedSessionID = a.sessionID
+	} else if r.incarnation < previous.Incarnation+presumedIncarnationStep { // Otherwise a presumed session in between has not voted.
+		highWaterMark.PresumedSessionID = previous.PresumedSessionID
+	}
+	return highWaterMark
+}
+
 // listHighWaterMarks returns the highest known high-water mark of each node. The caller holds the mutex.
 func (a *Acceptor) listHighWaterMarks() []HighWaterMark {
 	highWaterMarks := slices.Clone(a.metadata.SeenHighWaterMarks)
 	own := a.metadata.HighWaterMark
 	if a.recovery.isComplete {
-		own = HighWaterMark{a.recovery.incarnation, a.nextLogIndex, a.sessionID}
+		own = HighWaterMark{a.recovery.incarnation, a.nextLogIndex, a.sessionID, own.PresumedSessionID}
 	}
 	if a.selfIndex >= 0 && highWaterMarks[a.selfIndex].isBelow(own) {
 		highWaterMarks[a.selfIndex] = own
@@ -102,9 +116,16 @@ func (a *Acceptor) publishLoss(version uint64, highWaterMarks []HighWaterMark) {
 func (a *Acceptor) isLossReported() bool { return a.directory.restoreVersion > a.openedRestoreVersion }
 
 // loadReportedHighWaterMarks returns the argument of the latest publishLoss, or nil. The entry that a client raises has no high-water marks.
-func (a *Acceptor) loadReportedHighWaterMarks() (reported []HighWaterMark) {
+func (a *Acceptor) loadReportedHighWaterMarks() []HighWaterMark {
 	_, content := a.loadRecord(restoreKey)
-	if content == nil || wire.Unmarshal(a.decodeContent(restoreKey, content).Body, &reported) != nil {
+	if content == nil {
+		return nil
+	}
+	return parseReportedHighWaterMarks(a.decodeContent(restoreKey, content).Body)
+}
+
+func parseReportedHighWaterMarks(data []byte) (reported []HighWaterMark) {
+	if wire.Unmarshal(data, &reported) != nil {
 		return nil
 	}
 	return reported

@@ -131,7 +131,7 @@ func (p *puller) handlePageRefusal(err error) {
 	isReplaced := slices.Contains(slices.Concat(p.run.GetMembership().Retired, p.pulledRun.GetMembership().Retired), p.members[p.index])
 	switch {
 	case isRefillRequired && p.fork != nil:
-		p.abandonedDisk = p.disk
+		p.abandonedDisks = append(p.abandonedDisks, p.disk)
 		p.startOnEmptyDisk()
 	case isRefillRequired && !isReplaced && !p.nodes[p.index].countsAsLost():
 		p.failure = fmt.Errorf("node %d gave up an intact disk under the memberships %v: %w", p.index, p.memberships, err)

@@ -44,6 +44,8 @@ type fork struct {
 	rolledBackCount int
 	// survivingValues holds the values on the disks just after the rollback. One is true if a current disk holds it that has reached its peers.
 	survivingValues map[string]bool
+	// presentRegisterValues holds the results of listRegisterValues for the nodes that start at once.
+	presentRegisterValues []string
 	// hasOperatorActed is set once the operator has abandoned disks.
 	hasOperatorActed bool
 	// steadyCrashCount is the simulation's crashCount when the late nodes return, or -1 if another node is down then.
@@ -134,6 +136,9 @@ func (s *simulation) rollBackDisks() {
 				f.survivingValues[formatValue(value)] = isSettled || f.survivingValues[formatValue(value)]
 			}
 		}
+		if !s.isAbsent(index) {
+			f.presentRegisterValues = slices.Concat(f.presentRegisterValues, listRegisterValues(protocol.SpaceDirectory, n), listRegisterValues(protocol.SpaceRegister, n))
+		}
 		for _, absent := range s.absentNodes {
 			if f.confirmation == operatorFlag && !s.isAbsent(index) {
 				n.absentMembers = append(n.absentMembers, s.members[absent.index])
@@ -177,9 +182,9 @@ func (s *simulation) awaitConvergence() {
 	isIdle := !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.isFinished })
 	for _, n := range s.nodes {
 		isRecovered := n.acceptor != nil && n.acceptor.IsRecovered()
-		if isIdle = isIdle && isRecovered; isRecovered && n.abandonedDisk != nil && s.defect != discardsAbandonedDisk {
-			require.Value(n.acceptor.Salvage(context.Background(), n.abandonedDisk))
-			n.abandonedDisk, isIdle = nil, false
+		if isIdle = isIdle && isRecovered; isRecovered && len(n.abandonedDisks) > 0 && s.defect != discardsAbandonedDisk {
+			require.Value(n.acceptor.Salvage(context.Background(), n.abandonedDisks[0]))
+			n.abandonedDisks, isIdle = n.abandonedDisks[1:], false
 		}
 	}
 	writeCount := countWrites()
@@ -224,8 +229,8 @@ func (s *simulation) abandonForeignMinority() {
 	}
 	for _, generationCount := range slices.Sorted(maps.Keys(nodesByGeneration)) {
 		for _, n := range nodesByGeneration[generationCount] {
-			if isBlocked && n.abandonedDisk == nil && len(nodesByGeneration[generationCount]) <= len(s.nodes)/2 {
-				n.abandonedDisk, s.fork.hasOperatorActed = n.disk, true
+			if isBlocked && len(n.abandonedDisks) == 0 && len(nodesByGeneration[generationCount]) <= len(s.nodes)/2 {
+				n.abandonedDisks, s.fork.hasOperatorActed = append(n.abandonedDisks, n.disk), true
 				n.startOnEmptyDisk()
 			}
 		}
@@ -236,6 +241,10 @@ func (p *puller) applyForkDefectToPull(request *acceptor.PullRequest) {
 	switch {
 	case p.defect == ignoresAbandonedMember:
 		request.HasVoted = false
+	case p.defect == ignoresAbandonments:
+		request.History.Abandonments = nil
+		p.run.DropAbandonments()
+		p.peer.acceptor.DropAbandonments()
 	case p.defect == trustsOperator && p.fork.confirmation == operatorFlag:
 		p.run.DropPresumptions()
 		p.peer.acceptor.DropPresumptions()
@@ -383,6 +392,11 @@ func TestLateClaimDoesNotHideARollback(t *testing.T) {
 }
 
 // An uninformed client confirms four old disks, and the lost history had a presumption too.
-func TestKnownIssueReturningNodeMissesARollback(t *testing.T) {
-	require.ErrorContains(t, runWithFork(77751, noDefect), "reported no loss")
+func TestLostPresumptionDoesNotHideARollback(t *testing.T) {
+	require.NoError(t, runWithFork(77751, noDefect))
+}
+
+// In this schedule one node finishes the founding, and the others repeat it without that node, under the operator's flag.
+func TestKnownIssueRepeatedFoundingWaitsForTheOperator(t *testing.T) {
+	require.KnownIssue(t, errors.Is(runWithFork(85891, noDefect), acceptor.ErrForeignHistory), false, true)
 }

@@ -33,9 +33,9 @@ type node struct {
 	syncLimit, pullLimit int64
 	unreadableKey        []byte
 	foreignBackup        [][]acceptor.Write
-	// absentMembers is acceptor.Options.AbsentMembers. abandonedDisk has yet to be salvaged.
-	absentMembers []string
-	abandonedDisk *acceptortest.Disk
+	// absentMembers is acceptor.Options.AbsentMembers. abandonedDisks have yet to be salvaged.
+	absentMembers  []string
+	abandonedDisks []*acceptortest.Disk
 	// clone is a second process of the node. It is retired when the faults end.
 	clone     *node
 	isRetired bool

@@ -58,6 +58,7 @@ const (
 	discardsAbandonedDisk
 	ignoresAbandonedMember
 	trustsOperator
+	ignoresAbandonments
 )
 
 func TestMain(m *testing.M) {

@@ -178,7 +178,12 @@ func checkConcurrentUpdates(ctx context.Context, t *testing.T, clients []kv.Clie
 	}
 }
 
-func checkDirectoryIsFresh(ctx context.Context, t *testing.T, clients []kv.Client) {
+func checkDirectoryIsFresh(_ context.Context, t *testing.T, clients []kv.Client) {
+	// A step takes seconds under the race detector, so each gets its own testTimeout.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	timeout := time.AfterFunc(testTimeout, cancel)
+	defer timeout.Stop()
 	// Background calls make the checked calls share their round trips.
 	var isDone atomic.Bool
 	var background sync.WaitGroup
@@ -205,6 +210,7 @@ func checkDirectoryIsFresh(ctx context.Context, t *testing.T, clients []kv.Clien
 			t.Fatalf("an earlier directory was modified at %s", key)
 		}
 		previous = directory
+		timeout.Reset(testTimeout)
 	}
 	if _, _, err := clients[0].CompareAndSwap(ctx, "outside", 0, []byte("x")); err != nil {
 		t.Fatal(err)
