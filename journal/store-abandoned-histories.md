@@ -19,11 +19,10 @@
 | A node was down during the report, and meets the returning one first | A recovering node exchanges nothing with a peer that refutes its presumptions until it has heard from a quorum without that peer |
 | An empty node copies the returning one first | It gets the lost marks, is excluded too, and starts again |
 | The lost history had two presumptions, so its marks look later | A disk that knows of a later presumption in the current history has the abandonment too. My first version merged such a disk, without a second suspension |
+| The absent node stopped before its next pull, so no mark of another node shows the rollback | Its own mark has grown since the peers last saw it, which also excludes it |
 | A node with outdated presumptions copies the report | Only a node that takes the report from the client records an abandonment |
 
 **The simulation** now lets a client report a lost register at a bare quorum, and checks that the register never returns. It finds the bug at seed 130 if the nodes drop their abandonments.
 Its two other finds were in the simulation itself: it kept only the last of a node's abandoned disks (seed 1255), and took an unpublished register for lost (seed 2157).
 
-**What stays.** The marks must show the rollback. A node that stopped within one pull (0.5 s) of the first lost write may have seen none, and is merged.
-
-**Cost.** Each pull and its reply carry up to four abandonments, from the first such report on.
+**Cost.** After such a report the absent node nearly always refills. Each pull and its reply carry up to four abandonments, from the first such report on.

@@ -33,14 +33,17 @@ func (b Abandonment) excludes(disk History) bool {
 		knownIDs := []uint64{0, presumptions[index].SessionID, b.HighWaterMarks[index].PresumedSessionID}
 		return presumed.isRefutedBy(listed) || listed.Incarnation > presumptions[index].Incarnation && !slices.Contains(knownIDs, listed.PresumedSessionID)
 	}
+	// A node that stopped soon after the first lost write has no mark that refutes a presumption, but its own has grown.
+	hasUnmergedWrites := false
 	for index, presumed := range presumptions {
 		listed := disk.HighWaterMarks[index]
+		hasUnmergedWrites = hasUnmergedWrites || presumed.SessionID == 0 && b.HighWaterMarks[index].isBelow(listed)
 		hasStepped := listed.Incarnation >= max(presumed.Incarnation, presumed.HighWaterMark.Incarnation+presumedIncarnationStep)
 		if presumed.SessionID != 0 && (listed.SessionID == presumed.SessionID || hasStepped && !isRefuted(index, presumed)) {
 			return false
 		}
 	}
-	return areRefuted(presumptions, isRefuted)
+	return hasUnmergedWrites || areRefuted(presumptions, isRefuted)
 }
 
 // hasAbandoned reports whether one of h.Abandonments excludes disk.

@@ -144,3 +144,13 @@ func TestLostPresumptionsDoNotPassForLaterOnes(t *testing.T) {
 	s.start(4, s.disks[4])
 	s.expectOnlyAnswersToReturn(t)
 }
+
+func TestNodeThatStoppedBeforeItsNextPullIsAbandoned(t *testing.T) {
+	s := newScript(100)
+	oldDisks := s.snapshotDisks()
+	s.accept("answer", 1, 0, 1, 2, 3, 4)
+	s.publish(t, lostEntryName, 1, 0, 1, 2, 3, 4)
+	s.reportLoss(t, oldDisks, 0, 1, 2, 3)
+	s.start(4, s.disks[4])
+	s.expectOnlyAnswersToReturn(t)
+}

@@ -14,7 +14,7 @@ import (
 // lossReporter is a client that has seen a register before a fork, and starts while the store serves without it.
 type lossReporter struct {
 	*simulation
-	// lostValues holds the confirmed values of registers that only absent nodes had at the report. It is nil before that.
+	// lostValues holds the values of registers that only absent nodes had at the report. It is nil before that.
 	lostValues []string
 }
 
@@ -38,9 +38,9 @@ func (r *lossReporter) reportLoss() {
 		return
 	}
 	lostValues := slices.DeleteFunc(listRegisterValues(protocol.SpaceDirectory, r.absentNodes...), func(value string) bool {
-		return !f.survivingValues[value] || slices.ContainsFunc(f.presentRegisterValues, func(held string) bool { return strings.Contains(held, value) })
+		return slices.ContainsFunc(f.presentRegisterValues, func(held string) bool { return strings.Contains(held, value) })
 	})
-	if len(lostValues) == 0 {
+	if len(lostValues) == 0 || f.rolledBackCount == 0 {
 		return
 	}
 	r.lostValues = lostValues
