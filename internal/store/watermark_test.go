@@ -160,3 +160,31 @@ func TestReceiptReportsRollbackOfEveryWatermarkOnce(t *testing.T) {
 	})
 	require.Equal(t, c.readRestoreVersion(), 1)
 }
+
+func TestNodeThatReturnsWithARestartReplacesNoLaterToken(t *testing.T) {
+	t.Parallel()
+	const key = kv.DirectoryPrefix + "tokens"
+	c, path := startCluster(t, 3), filepath.Join(t.TempDir(), "watermark.json")
+	rollBack, survivor := c.snapshotDisks(c.nodes[:2]...), c.nodes[2]
+	c.runClient(path, func(client kv.Client) {
+		c.put(client, "answer")
+		for range 3 {
+			c.setRegister(client, key, "lost")
+		}
+	})
+	require.WaitUntil(t, testTimeout, "the watermark is written", func() bool { return len(require.Value(filepath.Glob(path))) == 1 })
+	c.restart(survivor)
+	c.stop(c.nodes...)
+	rollBack()
+	c.startWithout(c.nodes[:2], survivor.options.Name)
+	c.awaitReady(c.nodes[:2]...)
+	require.Equal(t, c.runClient(path, func(client kv.Client) { c.setRegister(client, key, "later") }), 1)
+
+	c.stop(c.nodes...)
+	c.start(c.nodes[:2]...)
+	c.startWithRefills(survivor)
+	c.waitUntilReadable("answer")
+	registers := require.Value(c.newClient().SyncDirectory(c.newContext(testTimeout))).Registers
+	require.Equal(t, string(registers[key].Data), "later")
+	require.Equal(t, registers[kv.RestoreKey].Version, 1)
+}
