@@ -26,6 +26,8 @@ func TestRunTimerOmitsAPause(t *testing.T) {
 	t.Parallel()
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
 	child.Env, child.Stdout = append(os.Environ(), "STORE_TEST_PAUSED_TIMER=1"), t.Output()
+	// Linux sends SIGHUP to a process group with a stopped member when the group is orphaned.
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, child.Start())
 	require.Value(syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil))
 	time.Sleep(pause)
