@@ -23,15 +23,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-const (
-	// minPartGatherTime keeps a part that starts late from saving an answer without a slow site. It is below
-	// a query's 2 s, so that a repeated request has time to read the saved parts first.
-	minPartGatherTime = 1500 * time.Millisecond
-	maxQueryIDLength  = 128
-)
-
-// errInterpretationChanged reports an exact query that was saved under another canonical profile than its request has now.
-var errInterpretationChanged = errors.New("the saved profile differs from the interpretation")
+const maxQueryIDLength = 128
 
 type consultationRequest struct {
 	QueryID  string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the exact query. The other ids start with it."`
@@ -65,83 +57,30 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	defer cancel()
 	var listing sync.WaitGroup
 	defer listing.Wait()
-	exactID, exactStarted := input.Body.QueryID, make(chan struct{})
-	var exact *client.Answer
-	var links client.FollowUpLinks
-	var linksMutex sync.Mutex
-	submit := func(ctx context.Context, queryID string, tumor profileInput, adjustQuery func(*backend.Query)) (*client.Answer, error) {
-		hasFollowUp := input.Body.FollowUp && !consultation.IsOtherEndpointID(exactID, queryID)
-		document, err := s.submitPart(ctx, queryRequest{QueryID: &queryID, Profile: tumor, FollowUp: hasFollowUp}, adjustQuery)
-		if err != nil {
-			return nil, err
-		}
-		if document.followUp != nil {
-			linksMutex.Lock()
-			links.FollowUps = append(links.FollowUps, *document.followUp)
-			linksMutex.Unlock()
-		}
-		return decodeAnswer(document.Body)
-	}
-	build := func(request consultation.Request) (*consultation.Consultation, error) {
-		request.QueryID, request.HasAllEndpoints = exactID, true
-		exactSaved := make(chan struct{})
-		return consultation.Build(ctx, request, func(partContext context.Context, queryID string, tumor client.Profile) (_ *client.Answer, err error) {
-			if queryID != exactID { // The loser of a race on the exact id must not take the derived ids.
-				return submit(partContext, queryID, newProfileInput(tumor), func(query *backend.Query) { query.MaySave = exactSaved })
-			}
-			if exact == nil {
-				if exact, err = submit(partContext, exactID, input.Body.Profile, func(query *backend.Query) { query.OnStart = func() { close(exactStarted) } }); err != nil {
-					return nil, err
-				}
-				listing.Go(func() { s.saveRecentQuery(ctx, exactID) })
-			}
-			if !definition.CanBeRecordedAs(tumor, exact.Profile) {
-				return nil, errInterpretationChanged
-			}
-			close(exactSaved)
-			return exact, nil
-		})
-	}
+	parts := &partSubmitter{server: s, request: &input.Body, isSpeculative: true, onExactAnswer: func() {
+		listing.Go(func() { s.saveRecentQuery(ctx, input.Body.QueryID) })
+	}}
 	// Without a canonical form, the exact query returns the error, or its saved answer.
-	var request consultation.Request
+	var interpretation *client.Interpretation
 	if canonical, err := s.normalizeProfile(ctx, s.GetDefinitions().Active, &input.Body.Profile); err == nil {
-		request = consultation.Request{Interpretation: s.describeProfile(canonical), ExactStarted: exactStarted}
+		interpretation = new(s.describeProfile(canonical))
 	}
-	result, err := build(request)
+	result, err := parts.buildConsultation(ctx, interpretation)
+	if errors.Is(err, errProposalNotSaved) {
+		parts = parts.restart()
+		result, err = parts.buildConsultation(ctx, interpretation)
+	}
 	if errors.Is(err, errInterpretationChanged) {
-		saved := exact.Profile
+		saved := parts.exact.Profile
 		saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse) // a version 1 answer predates default_endpoint
-		result, err = build(consultation.Request{Interpretation: s.describeProfile(saved)})
+		result, err = parts.restart().buildConsultation(ctx, new(s.describeProfile(saved)))
 	}
 	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal {
 		return nil, &problem{*refusal}
 	} else if err != nil {
 		return nil, err
 	}
-	linksMutex.Lock()
-	defer linksMutex.Unlock()
-	result.SetFollowUpLinks(links)
 	return &consultationOutput{result}, nil
-}
-
-// submitPart submits a query as POST /v1/queries does, until the deadline of ctx. Its error is a *client.Problem.
-func (s *server) submitPart(ctx context.Context, body queryRequest, adjustQuery func(*backend.Query)) (*documentOutput, error) {
-	partCaller := *getCaller(ctx)
-	partCaller.receivedAt, partCaller.authenticationTime = time.Now(), 0 // the earlier parts do not belong to this query's timings
-	deadline, _ := ctx.Deadline()
-	partCaller.adjustQuery = func(query *backend.Query) {
-		query.Timeout, query.MinGatherTime = time.Until(deadline), minPartGatherTime
-		adjustQuery(query)
-	}
-	ctx = context.WithValue(ctx, callerKey{}, &partCaller)
-	document, err := s.submitQuery(ctx, &submission{client.GetSourceDigest(ctx), body})
-	if err != nil {
-		if ctx.Err() != nil {
-			err = markUnavailable(err)
-		}
-		return nil, &s.convertError(err).Problem
-	}
-	return document, nil
 }
 
 func (s *server) getConsultation(ctx context.Context, input *consultationPath) (*consultationOutput, error) {

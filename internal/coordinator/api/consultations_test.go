@@ -20,6 +20,8 @@ import (
 type gatheringBackend struct {
 	*fakeBackend
 	getLatency func(backend.Query) time.Duration
+	// save is nil, or replaces fakeBackend.Submit.
+	save func(context.Context, backend.Query) (*answer.Record, error)
 }
 
 func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
@@ -44,14 +46,21 @@ func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*ans
 	if ctx.Err() != nil {
 		return nil, markUnavailable(ctx.Err())
 	}
+	if b.save != nil {
+		return b.save(ctx, query)
+	}
 	return b.fakeBackend.Submit(ctx, query)
 }
 
 func newGatheringFixture(t *testing.T, getLatency func(backend.Query) time.Duration) *fixture {
-	f := newFixture(t, config.Network{})
+	return useGatheringBackend(t, newFixture(t, config.Network{}), gatheringBackend{getLatency: getLatency})
+}
+
+func useGatheringBackend(t *testing.T, f *fixture, gathering gatheringBackend) *fixture {
+	gathering.fakeBackend = f.backend
 	for index := range f.handlers {
 		f.handlers[index] = require.Value(NewHandler(t.Context(), Options{
-			Backend: gatheringBackend{f.backend, getLatency}, GetDefinitions: getDefaultDefinitions, Store: f.store,
+			Backend: gathering, GetDefinitions: getDefaultDefinitions, Store: f.store,
 			Network: &config.Network{}, Logger: slog.New(slog.DiscardHandler),
 		}))
 	}

@@ -124,6 +124,9 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	var indexed atomic.Pointer[answer.Record]
 	query.PrepareSave = func(proposed *answer.Record) ([]string, error) {
 		indexed.Store(proposed)
+		if notify := getCaller(ctx).onProposal; notify != nil {
+			notify(proposed)
+		}
 		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
 	}
 	record, err := s.submitWithinLimits(lookupContext, query)

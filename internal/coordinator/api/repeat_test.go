@@ -165,12 +165,17 @@ func TestRepeatOfAnInterpretedProfileReturnsItsAnswer(t *testing.T) {
 // abstainingBackend saves answers without a packet, so that a consultation takes every step.
 type abstainingBackend struct{ *fakeBackend }
 
-func (b abstainingBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
+func buildRecordWithoutPackets(query backend.Query) *answer.Record {
 	inputs := buildRecord(query).Inputs
 	inputs.Sites = inputs.Sites[:1]
+	return answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+}
+
+func (b abstainingBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
+	record := buildRecordWithoutPackets(query)
 	b.mutex.Lock()
 	if b.records[query.ID] == nil {
-		b.records[query.ID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+		b.records[query.ID] = record
 	}
 	b.mutex.Unlock()
 	return b.Get(ctx, query.ID)
