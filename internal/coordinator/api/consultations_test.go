@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/coordinator/backend/backendtest"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -37,14 +39,8 @@ func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*ans
 	case <-time.After(b.getLatency(query)):
 	case <-ctx.Done():
 	}
-	if query.MaySave != nil {
-		select {
-		case <-query.MaySave:
-		case <-ctx.Done():
-		}
-	}
-	if ctx.Err() != nil {
-		return nil, markUnavailable(ctx.Err())
+	if err := cmp.Or(backendtest.WaitUntilMaySave(ctx, query), ctx.Err()); err != nil {
+		return nil, markUnavailable(err)
 	}
 	if b.save != nil {
 		return b.save(ctx, query)
