@@ -133,3 +133,46 @@ A run of 865,000 answers, a whole week with weekly imports, was stopped after 27
 
 These parts cost 2.4 ms on a full machine, against 3.1 before, the aim of 1.4 and a roofline of about 0.85 at that machine's speed. **The aim is missed.**
 No function but the hash has over 4% of it. The documents take 0.34 ms, the decision 0.23, HTTP 0.2, the store's client 0.33, and the Go runtime 0.2.
+
+## Method 5
+
+Method 5 had not been profiled. At 3,500/s on 400 sites its coordinators took 5.4 to 5.5 ms per answer, against 4.5 for fc7bf43e with method 4.
+
+A scratch test replayed the real replies of synthetic cohorts through the gather, from a cold cache to the stored record: 1,000 queries of the benchmark's traffic (500 at 2,000 sites),
+with 2% of the sites offline and 1% late. `BenchmarkAnswers` in `internal/testbed/entryload` is a smaller form of it. The builds ran side by side, and the host stole about 65% of the time.
+The replay hashed every answer, advice and stored body, and each change below left that hash unchanged.
+
+| µs of CPU per answer in three runs; KB allocated | fc7bf43e, method 4 | f34d8ada, method 5 | now |
+|---|---|---|---|
+| 40 sites | 420, 507, 558; 79 | 644, 652, 694; 215 | 492, 496, 622; 73 |
+| 400 sites | 1,443, 1,454, 1,572; 138 | 2,130, 2,139, 2,164; 941 | 1,580, 1,602, 1,614; 151 |
+| the same with regimens, `after` and `ecog`, on smaller cohorts | 1,331, 1,381, 1,562; 152 | 1,683, 1,811, 1,979; 634 | 1,436, 1,486, 1,593; 157 |
+| 2,000 sites | 3,525, 4,143, 4,353; 306 | 5,384, 5,410, 5,517; 2,431 | 3,547, 3,632, 4,295; 347 |
+
+The last column includes the entry's changes to its packet cache. Method 5 now costs about what method 4 did in the release, and no less.
+
+Each change was measured in one pair of runs at 400 sites, or at 100 where it says regimens. The times are those of the decision, as the least of four passes for each query, except in the first row.
+
+| change | its own gain | kept |
+|---|---|---|
+| a block's arms are no longer allocated: they escaped through the interface of the method versions, also under method 4 | 1,498 to 1,167 µs, and 770 KB | yes |
+| a fit's matrices come from an arena, and its products and solutions take several rows at once | 659 to 630 µs and 55 KB; regimens 709 to 668 µs and 126 KB | yes |
+| `posterior.SumCache` subtracts and adds the packets that differ from a profile's earlier sums | 658 to 523 µs, for 12 KB more | yes |
+| terms that are zero are skipped, and the draws take two passes fewer | none at class level; regimens 722 to 653 µs | yes |
+| the queries of a regimen list share its rows, so that the rules' cache recognizes them | not measured by itself | yes |
+| equal packets are grouped by a hash table and not sorted | the sort was 5% of the decision at 2,000 sites; the gain was within the noise | yes |
+| packets summed in the order of their number of therapies | none: 645 against 693 µs | no |
+
+The last row was the wrong guess: the short loops seemed bound by mispredicted branches, but they are bound by their number of instructions.
+
+The sums are integers and each packet's terms depend on no other packet, so the cache gives the same bits. It compares the bytes of every packet that the query has received, and holds nothing that a query could use without them.
+Packets with noise depend on the therapies in use, and are added afresh. A verification never uses the cache, so every checked answer tests it.
+
+### What stands in the way
+
+At 400 sites the profile is flat: the sums of the profiles that miss the cache 13%, the clinical rules 13%, decoding 9%, the packets document 9%, its SHA-256 8%, the fit 7% and the missing sites 7%.
+The digest covers 190 KB that start with the query's id, so no state of it can be reused. Whole fits cannot be reused either, because nearly every query of a common profile lacks other sites.
+In the release's profile at 3,500/s, the posterior and the documents are 18% of the coordinators' time, or 0.8 of 7.5 ms. Removing them altogether would not reach 4.4 ms.
+
+The store was profiled at 2,000 sites and left unchanged. Its largest parts are the log's writes and syncs with 17%, the scheduler with 12 to 14%, and socket writes with 10%.
+Reading an existing record for a prepare takes 6 to 7%, which a cache of small registers could save.

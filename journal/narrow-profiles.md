@@ -51,3 +51,25 @@ The price is that a consultation with a conflicting id asks the sites for its ot
 
 Two further steps were not built. Saving the other endpoints beside the exact answer would gain about 45 ms, but the loser of a race on the id would take the derived ids.
 Asking for a broader profile's other endpoints before its own answer would gain 160 ms in a fifth of the consultations, but would spend the sites' budgets on each step that is then not shown.
+
+## A step beside the previous save
+
+Each query of a chain waited for the save of the one before it, which is one round trip to the store, or about 45 ms. The next query now starts when the previous answer is proposed, and is saved only once the store has confirmed those bytes.
+If it keeps another answer, or the save fails, the later queries are dropped unsaved, and the consultation is built again from the parts that have ended. The sites may then have paid for one step that is not shown.
+
+`TestNextStepIsAskedDuringTheSave` shows that a chain takes its gathers and one save. By that count the sequence of 510 ms loses 90, and the longest 180. **No real cluster was run for this.**
+It does not shorten a wait for a paused site, and does nothing about the incomplete consultations.
+
+## The waits of method 5
+
+A replay of real replies closed each gather with 2% of the sites offline and 1% late, and then added the late ones. It has no withheld packets, and no timing. Cells are the share of the queries that wait, and in brackets those whose result then changes.
+
+| the answer without the late sites | 400 sites of up to 50,000 patients | 400 of up to 20,000, with regimens, `after` and `ecog` | 2,000 of up to 5,000 |
+|---|---|---|---|
+| lacks the evidence coverage | 0.21% (0.21) | 0.60% (0.58) | 0.51% (0.48) |
+| is an escalation with figures | 0.22% (0.02) | 0.52% (0.09) | 0.39% (0.11) |
+| is a suggestion | 0.07% (0.01) | 0.19% (0.11) | 0.04% (0.04) |
+| in all, of 7,500 to 9,000 queries | 0.50% | 1.31% | 0.93% |
+
+Nearly every wait for the coverage gives figures to an answer that had none. The only such waits that changed no status were those of an answer that also lacks three packets, at most 0.03%, and they can end a reason that stops a consultation.
+Not waiting for an escalation with figures would bring the middle column to 0.79%, and save a needless escalation for good in 0.09% of the queries. A right answer comes first, so the rule is unchanged, and **that traffic still misses its p99.**
