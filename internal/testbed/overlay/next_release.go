@@ -7,7 +7,8 @@ const GreetingText = "greeting of the next release"
 // of a site's stream, a setting, and a format of a site's state files that needs network version 6.
 var NextRelease = []Patch{
 	{"internal/platform/transport/version.go", "NewestVersion = 5", "NewestVersion = 6"},
-	{"internal/platform/wire/coordinator.go", "return varint.AppendBytes(buffer, gather.Body)", "return append(varint.AppendBytes(buffer, gather.Body), 7)"},
+	{"internal/platform/wire/coordinator.go", "return appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay)",
+		"return append(appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay), 7)"},
 	{"internal/platform/wire/coordinator.go", "type Presence struct {", "type Presence struct {\nAdded [2]int"},
 	{"internal/platform/wire/site.go", "type Registration struct {", "type Registration struct {\nAdded [2]int"},
 	{"internal/platform/wire/site.go", "type RegisterRequest struct {", "type RegisterRequest struct {\nAdded [2]int"},
