@@ -103,9 +103,10 @@ func (r *RelayConn) getTimeout() time.Duration {
 	timeout := r.latency.GetTimeoutWithMargin(gather.RetransmissionGrace) + r.slack
 	// Leaving a loaded relay halves the batches of both, so it gets time for the three writes that may be paced, or for its queues.
 	if r.lacksSpareCredit || r.maxInterval > wire.MaxRoundInterval {
-		timeout += 3 * max(r.roundInterval, r.startInterval, min(wire.IntervalPerQueueingDelay*r.queueingDelay, r.maxInterval))
+		return timeout + 3*max(r.roundInterval, r.startInterval, min(wire.IntervalPerQueueingDelay*r.queueingDelay, r.maxInterval))
 	}
-	return timeout
+	// The margin covers a short round.
+	return timeout + max(min(r.roundInterval, r.maxInterval)-gather.RetransmissionGrace, 0)
 }
 
 // expectRounds takes the size of the network before each request.

@@ -58,13 +58,13 @@ func (m *Machine) updateRoundInterval() {
 
 // getIntervalForDelay returns the round interval of a network whose replies queue for delay.
 func (m *Machine) getIntervalForDelay(delay time.Duration) time.Duration {
-	interval := min((wire.IntervalPerQueueingDelay * delay).Round(time.Millisecond), m.load.getMaxRoundInterval())
+	interval := (wire.IntervalPerQueueingDelay * delay).Round(time.Millisecond)
 	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
 	// A round costs more in a larger network, where the same delay is therefore more likely a queue.
 	if m.spareCredit >= 1 {
 		interval = min(time.Duration(float64(interval)*m.load.getSizeFactor()/3), interval)
 	}
-	return interval
+	return min(interval, m.load.getMaxRoundInterval())
 }
 
 func (m *Machine) allowsPasses() bool {

@@ -34,6 +34,17 @@ func TestRoundsFollowTheNetworkAndNotOneSlowRelay(t *testing.T) {
 	}
 }
 
+func TestStarvedNetworkGetsTheLongestRoundsAtALightLoad(t *testing.T) {
+	for networkDelay, expected := range map[time.Duration]time.Duration{3 * time.Millisecond: roundInterval, 30 * time.Millisecond: wire.MaxRoundInterval} {
+		f := newFixture(t)
+		f.attachSite("a", 1)
+		f.rosterSize, f.networkDelay = 400, networkDelay
+		if f.sendLoad("a", 10, 5*time.Millisecond); f.roundInterval != expected {
+			t.Errorf("with a queueing delay of %v the interval is %v, expected %v", networkDelay, f.roundInterval, expected)
+		}
+	}
+}
+
 func TestRepliesDoNotWaitForTheRetransmissionToAnotherSite(t *testing.T) {
 	f := newFixture(t)
 	f.attachSite("a", 1)
