@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime/debug"
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
@@ -98,7 +100,13 @@ func (s *site) getCatalog(ctx context.Context, definition *definitions.Loaded, v
 	if preloaded := s.preloaded.Load(); preloaded != nil && preloaded.version == version && bytes.Equal(preloaded.catalogKey, key) {
 		return preloaded.bounds, preloaded.sketch, nil
 	}
-	return s.versions.WithDefinition(definition).BuildCatalog(ctx, version, key)
+	store := s.versions.WithDefinition(definition)
+	if s.hasServed.Load() || control.GetSenderRunner(ctx) != nil {
+		return store.RunCatalogTask(ctx, version, key)
+	}
+	// A starting site delays no query, and a worker's copy of the evidence would take more memory than the catalog's build does.
+	defer debug.FreeOSMemory()
+	return store.BuildCatalog(version, key)
 }
 
 // uploadPart tries each stream, because a failure would discard the catalog's build.

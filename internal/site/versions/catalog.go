@@ -32,15 +32,24 @@ var catalogTask = NewTask("build the catalog", func(_ context.Context, v *Store,
 	if err != nil {
 		return catalogResult{}, err
 	}
-	sketches, err := v.ComputeSketch(version, input.CatalogKey)
+	bounds, sketches, err := v.BuildCatalog(version, input.CatalogKey)
 	if err != nil {
 		return catalogResult{}, err
 	}
-	return catalogResult{version.BuildBounds(v.definition.Vocabulary, input.CatalogKey, evidence.MaxTableKeyCount).Encode(), sketches}, nil
+	return catalogResult{bounds.Encode(), sketches}, nil
 })
 
-// BuildCatalog returns what the site registers with a version that v has opened. catalogKey may be nil.
-func (v *Store) BuildCatalog(ctx context.Context, version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
+// BuildCatalog returns what the site registers with a version that it can serve. catalogKey may be nil.
+func (v *Store) BuildCatalog(version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
+	sketch, err := v.ComputeSketch(version, catalogKey)
+	if err != nil {
+		return nil, sketch, err
+	}
+	return version.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), sketch, nil
+}
+
+// RunCatalogTask is BuildCatalog as a Task, for a version that v has opened.
+func (v *Store) RunCatalogTask(ctx context.Context, version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketches, error) {
 	result, err := catalogTask.Run(ctx, v, catalogInput{newFileReference(version), catalogKey})
 	if err != nil {
 		return nil, duplicates.Sketches{}, err
