@@ -38,7 +38,7 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(test_ended.set)
         return url
 
-    def start_slow_server(self, endings):
+    def start_slow_server(self, endings, state=b"ready"):
         """Returns the URL of a coordinator that answers after 15 heartbeats. It puts "answered" or "canceled" into endings."""
         requests = self.requests
 
@@ -47,7 +47,7 @@ class ClientTest(unittest.TestCase):
                 requests.append(self.rfile.read(int(self.headers["Content-Length"])))
                 for _ in range(15):
                     if self.headers["Oncopool-Heartbeat"] and self.headers["Expect"] == "100-continue":
-                        self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                        self.wfile.write(b"HTTP/1.1 100 Continue\r\nOncopool-Heartbeat: " + state + b"\r\n\r\n")
                     if select.select([self.connection], [], [], 0.1)[0]:
                         return endings.put("canceled")
                 self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n" + ANSWER)
@@ -81,6 +81,19 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((len(self.requests), {endings.get(timeout=60), endings.get(timeout=60)}), (2, {"answered", "canceled"}))
         client.submit_query(PROFILE)
         self.assertEqual(len(self.requests), 3)
+
+    def test_overloaded_coordinator_gets_no_hedge(self):
+        endings = queue.SimpleQueue()
+        oncopool.Client([self.start_slow_server(endings, b"overloaded") for _ in range(3)], "token", timeout_seconds=60).submit_query(PROFILE)
+        self.assertEqual(len(self.requests), 1)
+
+    def test_second_refusal_for_overload_delays_the_retries_of_every_call(self):
+        headers = [("Retry-After", 60), ("Oncopool-Overload", 1)]
+        client = oncopool.Client([self.start_server(503, headers=headers) for _ in range(4)], "token")
+        for expected_count in (2, 3):
+            with self.assertRaises(oncopool.UnavailableError):
+                client.submit_query(PROFILE)
+            self.assertEqual(len(self.requests), expected_count)
 
     def test_silent_coordinators_are_left_without_a_token(self):
         client = oncopool.Client([self.start_server(None), self.start_server(None), self.start_server(200, ANSWER)], "token", timeout_seconds=60)

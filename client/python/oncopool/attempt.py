@@ -10,13 +10,19 @@ import time
 import urllib.request
 from typing import Any, cast
 
+OVERLOADED_HEARTBEAT = b"oncopool-heartbeat: overloaded"
+
 
 class Attempt(urllib.request.Request):
-    """A request for the opener of `build_opener`. `heard_time` is the monotonic time of its start or of the latest bytes received."""
+    """A request for the opener of `build_opener`. `heard_time` is the monotonic time of its start or of the latest bytes received.
+
+    `is_overloaded` is set once a heartbeat has said that queries are queueing at the coordinator.
+    """
 
     def __init__(self, url: str, data: bytes | None, headers: dict[str, str]) -> None:
         super().__init__(url, data, headers)
         self.heard_time = time.monotonic()
+        self.is_overloaded = False
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
         self._is_canceled = False
@@ -41,7 +47,7 @@ class Attempt(urllib.request.Request):
 
 
 class _ObservedReader(io.RawIOBase):
-    """Updates `attempt.heard_time`. http.client skips heartbeats, which are interim responses, without reporting them."""
+    """Updates `attempt.heard_time` and `attempt.is_overloaded`. http.client skips heartbeats, which are interim responses, without reporting them."""
 
     def __init__(self, source: io.BufferedReader, attempt: Attempt) -> None:
         self._source, self._attempt = source, attempt
@@ -52,6 +58,8 @@ class _ObservedReader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         byte_count = self._source.readinto1(buffer)
         self._attempt.heard_time = time.monotonic()
+        if OVERLOADED_HEARTBEAT in bytes(buffer[:byte_count]).lower():
+            self._attempt.is_overloaded = True
         return byte_count
 
     def close(self) -> None:

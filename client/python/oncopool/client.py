@@ -23,6 +23,8 @@ SUCCESSES_PER_TOKEN = 10
 MAX_TOKEN_COUNT = 10
 # With these, a coordinator repeats "100 Continue" while the query runs.
 HEARTBEAT_HEADERS = {"Expect": "100-continue", "Oncopool-Heartbeat": "1"}
+# It marks the refusal of a query for which the coordinator had no capacity.
+OVERLOAD_HEADER = "Oncopool-Overload"
 
 
 class ProblemError(Exception):
@@ -53,6 +55,7 @@ class _Result:
     status: int = 0
     document: dict[str, Any] | None = None
     retry_after_seconds: float = 0
+    is_overload: bool = False
 
 
 class _HedgeBudget:
@@ -109,6 +112,8 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         self._opener = build_opener(ca_file)
         self._hedge_budget = _HedgeBudget()
+        # Until this monotonic time, which follows a call's second refusal for overload, another coordinator is unlikely to have capacity.
+        self._overload_end_time = 0.0
 
     def submit_query(self, profile: Profile, *, query_id: str | None = None, follow_up: bool = False) -> Answer:
         """Returns the saved answer for `profile`. An escalation is an answer, not an exception."""
@@ -140,7 +145,7 @@ class Client:
         pending: dict[str, Attempt] = {}
         ready_times = dict.fromkeys([self._preferred_url, *self._urls], 0.0)
         causes: dict[str, str] = {}
-        hedge_time = 0.0
+        hedge_time, overload_count = 0.0, 0
         try:
             while (now := time.monotonic()) < deadline:
                 start_time = deadline
@@ -148,7 +153,8 @@ class Client:
                     url = min(ready_times, key=ready_times.__getitem__)
                     start_time = min(deadline, max(ready_times[url], hedge_time))
                     silence_time = max((attempt.heard_time + HEDGE_DELAY_SECONDS for attempt in pending.values()), default=now)
-                    if start_time <= now and (silence_time <= now or self._hedge_budget.try_take_token()):
+                    is_overloaded = now < self._overload_end_time or any(attempt.is_overloaded for attempt in pending.values())
+                    if start_time <= now and (silence_time <= now or not is_overloaded and self._hedge_budget.try_take_token()):
                         del ready_times[url]
                         pending[url], hedge_time, causes[url] = self._build_attempt(url + path, body, deadline - now), now + HEDGE_DELAY_SECONDS, "no response"
                         threading.Thread(target=self._send_request, args=(results, url, pending[url], deadline - now), daemon=True).start()
@@ -168,8 +174,12 @@ class Client:
                     raise ProblemError(result.status, result.document or {}, result.retry_after_seconds)
                 causes[result.url] = result.description
                 ready_times[result.url] = time.monotonic() + max(RETRY_DELAY_SECONDS, result.retry_after_seconds)
-                # After the first few coordinators, failures suggest an overload, which immediate retries would deepen.
-                hedge_time = 0.0 if len(causes) < MAX_PENDING_COUNT else ready_times[result.url]
+                overload_count += result.is_overload
+                if result.is_overload and overload_count > 1:
+                    self._overload_end_time = time.monotonic() + MAX_QUERY_SECONDS
+                # After the first few coordinators, failures suggest an overload too, which immediate retries would deepen.
+                must_wait = len(causes) >= MAX_PENDING_COUNT or result.is_overload and time.monotonic() < self._overload_end_time
+                hedge_time = ready_times[result.url] if must_wait else 0.0
         finally:
             for attempt in pending.values():
                 attempt.cancel()
@@ -192,4 +202,5 @@ class Client:
             return
         retry_after = response.headers.get("Retry-After", "")
         description = f"status {response.status}: {(document or {}).get('detail', 'the body is not an API document')}"
-        results.put(_Result(url, description, response.status, document, int(retry_after) if retry_after.isdecimal() else 0))
+        retry_after_seconds = int(retry_after) if retry_after.isdecimal() else 0
+        results.put(_Result(url, description, response.status, document, retry_after_seconds, OVERLOAD_HEADER in response.headers))
