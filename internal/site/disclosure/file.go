@@ -202,7 +202,7 @@ func encodeValues(output io.Writer, stored *storedVersion, state buildState) err
 func Open(path string, key []byte) (*Version, error) {
 	stored := &storedVersion{}
 	identity, err := readFile(path, key, func(values io.Reader, header string) error {
-		err := gob.NewDecoder(values).Decode(stored)
+		err := decodeInParts(values, stored)
 		if err == nil && header == format2Header {
 			stored.upgradeFormat2()
 		}
