@@ -97,7 +97,8 @@ spec:
             httpGet: {path: /healthz, port: admin}
             timeoutSeconds: 5
             failureThreshold: 12
-          resources: {requests: {cpu: 100m, memory: 256Mi}}
+          # Both requests allow for 200,000 patients, and this one for a withdrawal (Memory in docs/site.md).
+          resources: {requests: {cpu: 100m, memory: 3Gi}}
           securityContext: *container-security
           volumeMounts:
             - {name: site, mountPath: /var/lib/oncopool}
@@ -114,7 +115,7 @@ spec:
                 ONCOPOOL_ACTOR=schedule oncopool site refresh --config site/node.toml --if-due & wait
               done
           env: [{name: CHECK_INTERVAL_SECONDS, value: "3600"}]
-          resources: {requests: {cpu: 10m, memory: 1Gi}}
+          resources: {requests: {cpu: 10m, memory: 3Gi}}
           securityContext: *container-security
           volumeMounts:
             - {name: site, mountPath: /var/lib/oncopool}
