@@ -57,7 +57,15 @@ Asking for a broader profile's other endpoints before its own answer would gain 
 Each query of a chain waited for the save of the one before it, which is one round trip to the store, or about 45 ms. The next query now starts when the previous answer is proposed, and is saved only once the store has confirmed those bytes.
 If it keeps another answer, or the save fails, the later queries are dropped unsaved, and the consultation is built again from the parts that have ended. The sites may then have paid for one step that is not shown.
 
-`TestNextStepIsAskedDuringTheSave` shows that a chain takes its gathers and one save. By that count the sequence of 510 ms loses 90, and the longest 180. **No real cluster was run for this.**
+`TestNextStepIsAskedDuringTheSave` shows that a chain takes its gathers and one save. By that count the sequence of 510 ms loses 90, and the longest 180.
+Three alternating runs sent 150 consultations at 10 a second to 15 sites of up to 5,000 patients, so that many need broader queries. They had the usual round trips and no faults, and the host stole 42 to 59% of the time.
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| before | 594, 437, 419 | 2,032, 1,440, 1,324 |
+| after | 430, 388, 434 | 974, 839, 1,055 |
+
+No consultation was incomplete. With so much steal, only the direction counts. **It was not run at 400 sites.**
 It does not shorten a wait for a paused site, and does nothing about the incomplete consultations.
 
 ## The waits of method 5
