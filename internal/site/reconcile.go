@@ -129,7 +129,7 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		s.loadedHead.Store(new(s.loaded.Head))
 	}
 	if s.reconciled.Swap(s.loaded) != s.loaded && s.ownsProcess {
-		go debug.FreeOSMemory() // It releases the version that s.loaded has replaced.
+		go hugepages.CompactHeap() // It releases the version that s.loaded has replaced, and can take seconds on a busy machine.
 	}
 	if err == nil {
 		s.workerFailedAt = time.Time{}
@@ -310,9 +310,6 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 		s.recordSwitch()
 		s.hasServed.Store(true)
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
-		if s.ownsProcess {
-			go hugepages.CollapseHeap() // It can take seconds on a busy machine.
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ package hugepages
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 )
 
@@ -35,4 +36,10 @@ func GrowHeap() {
 		}
 	}
 	runtime.GC()
+}
+
+// CompactHeap returns the heap's free memory to the system. That splits nearly every huge page, so CollapseHeap follows it.
+func CompactHeap() {
+	debug.FreeOSMemory()
+	CollapseHeap()
 }
