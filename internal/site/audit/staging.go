@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"tolvera.example/oncopool/internal/platform/iothread"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -75,10 +74,7 @@ func (s *staging) mirrorFrame(sequence uint64, frame []byte) error {
 	}
 	s.added = append(s.added[:0], frame[s.length:]...)
 	s.length, s.checksum = len(frame), crc32.Update(s.checksum, checksumTable, s.added)
-	if true { offset := int64(s.sequence % slotCount * slotSize)
-	binary.NativeEndian.PutUint64(s.header[:], formatSlotHeader(s.length, s.checksum))
-	f:=s.file.(*os.File)
-	th.Run(iothread.Pwrite(f,s.added, offset+int64(slotHeaderSize+s.length-len(s.added))), iothread.Pwrite(f,s.header[:],offset)); return nil }
+	go s.writeAdded()
 	defer s.timer.Stop()
 	for range stagingTimeoutStepCount {
 		s.timer.Reset(stagingTimeoutStep)
@@ -153,4 +149,3 @@ func CopyStaging(output io.Writer, path string) error {
 func formatSlotHeader(length int, checksum uint32) uint64 {
 	return uint64(length)<<32 | uint64(checksum)
 }
-var th = iothread.New()

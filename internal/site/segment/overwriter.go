@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"tolvera.example/oncopool/internal/platform/iothread"
 	"errors"
 	"os"
 	"syscall"
@@ -20,12 +19,10 @@ type overwriter struct {
 	// flushDirectory is the result of openFlushDirectory.
 	flushDirectory *os.File
 	alignedBuffer  []byte
-pending []iothread.Call
-th *iothread.Thread
 }
 
 func openOverwriter(path string) overwriter {
-	return overwriter{th: iothread.New(), directFile: openDirectFile(path), flushDirectory: openFlushDirectory(path)}
+	return overwriter{directFile: openDirectFile(path), flushDirectory: openFlushDirectory(path)}
 }
 
 // writeBlocks writes content at start, which is a multiple of blockSize. Only zeros follow content in its last block.
@@ -36,7 +33,6 @@ func (o *overwriter) writeBlocks(file *os.File, content []byte, start int64) err
 			o.alignedBuffer = allocateAligned(size)
 		}
 		clear(o.alignedBuffer[copy(o.alignedBuffer, content):size])
-		if true { o.pending = append(o.pending, iothread.Pwrite(o.directFile,o.alignedBuffer[:size], start)); return nil }
 		if _, err := o.directFile.WriteAt(o.alignedBuffer[:size], start); !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
@@ -59,7 +55,6 @@ func (o *overwriter) syncBlocks(file *os.File) error {
 	if o.flushDirectory == nil {
 		return syncData(file)
 	}
-	if true { o.th.Run(append(o.pending, iothread.Call{Trap:277,Args:[4]uintptr{file.Fd(),0,0,7}}, iothread.Call{Trap:75,Args:[4]uintptr{o.flushDirectory.Fd()}})...); o.pending=o.pending[:0]; return nil }
 	if err := writeDirtyPages(file); err != nil {
 		return err
 	}
