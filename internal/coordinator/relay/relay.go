@@ -20,7 +20,6 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
-	"tolvera.example/oncopool/internal/platform/polltimer"
 	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -55,7 +54,7 @@ type Relay struct {
 	mutex   sync.Mutex
 	machine *Machine
 	// timer runs machine.Tick at timerAt.
-	timer   polltimer.Timer
+	timer   *time.Timer
 	timerAt time.Duration
 	// attached holds the connections that have a stream.
 	attached map[*siteConn]struct{}
@@ -75,7 +74,7 @@ func New(options Options) *Relay {
 		Definitions: definitions.NewSet(options.Definition), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
 		Trace: options.Trace,
 	})
-	r.timer, _ = polltimer.New(context.Background(), func() {
+	r.timer = time.AfterFunc(Never, func() {
 		now := r.lock()
 		defer r.unlock()
 		r.timerAt = Never
