@@ -17,8 +17,10 @@ const (
 	maxCachedCountPairs = 256 * 400 * 12
 	// minCachedUseCount keeps out the profiles whose packets would be evicted before they had paid for their memory.
 	minCachedUseCount = 3
-	// maxRuleBytes bounds the answer.RuleCache of all profiles. One takes about baseRuleBytes, and a copy of the encoded packets.
-	maxRuleBytes, baseRuleBytes = 32 << 20, 12 << 10
+	// The answer.RuleCache of a profile takes about baseRuleBytes, and a copy of the encoded packets.
+	baseRuleBytes = 12 << 10
+	// All of them get ruleBytesPerSite, because a hit saves time for each site, from minRuleBytes to maxRuleBytes in all.
+	ruleBytesPerSite, minRuleBytes, maxRuleBytes = 16 << 10, 8 << 20, 64 << 20
 )
 
 // PacketCache holds the decoded and rendered packets of the profiles that are asked most, and the rules and sums of many more. It is used
@@ -28,8 +30,8 @@ type PacketCache struct {
 	mutex  sync.Mutex
 	recent *simplelru.LRU[uint64, *recentProfile]
 	rules  *simplelru.LRU[uint64, *profileRules]
-	// ruleBytes sums the byteCount of rules.
-	ruleBytes int
+	// ruleBytes sums the byteCount of rules, and is at most ruleByteLimit.
+	ruleBytes, ruleByteLimit int
 }
 
 type recentProfile struct {
@@ -63,6 +65,7 @@ func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cached
 	if recent.useCount >= minCachedUseCount && len(recent.packets) != len(inputs.Sites) {
 		recent.packets = make([]atomic.Pointer[cachedPacket], len(inputs.Sites))
 	}
+	c.ruleByteLimit = min(max(ruleBytesPerSite*len(inputs.Sites), minRuleBytes), maxRuleBytes)
 	rules, isTracked := c.rules.Get(key)
 	if !isTracked {
 		rules = &profileRules{key: key}
@@ -81,11 +84,11 @@ func (c *PacketCache) recordDecision(rules *profileRules, packetBytes int) {
 	}
 }
 
-// growRules raises the byteCount of cached rules, and evicts the least recently used ones beyond maxRuleBytes.
+// growRules raises the byteCount of cached rules, and evicts the least recently used ones beyond ruleByteLimit.
 func (c *PacketCache) growRules(rules *profileRules, byteCount int) {
 	growth := max(byteCount-rules.byteCount, 0)
 	rules.byteCount, c.ruleBytes = rules.byteCount+growth, c.ruleBytes+growth
-	for c.ruleBytes > maxRuleBytes {
+	for c.ruleBytes > c.ruleByteLimit {
 		c.rules.RemoveOldest()
 	}
 }

@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func TestRulesOfManyProfilesAreKeptWithinTheirByteLimit(t *testing.T) {
 	var cache PacketCache
+	sites := make([]evidence.SiteResult, 2000)
 	useProfile := func(number, packetBytes int) *profileRules {
-		_, rules := cache.useProfile(&answer.Inputs{Profile: profile.Profile{CancerType: fmt.Sprint("TYPE", number)}})
+		_, rules := cache.useProfile(&answer.Inputs{Sites: sites, Profile: profile.Profile{CancerType: fmt.Sprint("TYPE", number)}})
 		cache.recordDecision(rules, packetBytes)
 		return rules
 	}
@@ -26,7 +28,7 @@ func TestRulesOfManyProfilesAreKeptWithinTheirByteLimit(t *testing.T) {
 	for _, rules := range cache.rules.Values() {
 		heldBytes += rules.byteCount
 	}
-	if heldBytes != cache.ruleBytes || heldBytes > maxRuleBytes {
-		t.Errorf("the cache holds %d bytes and counts %d, expected equal numbers of at most %d", heldBytes, cache.ruleBytes, maxRuleBytes)
+	if heldBytes != cache.ruleBytes || heldBytes > ruleBytesPerSite*len(sites) {
+		t.Errorf("the cache holds %d bytes and counts %d, expected equal numbers of at most %d", heldBytes, cache.ruleBytes, ruleBytesPerSite*len(sites))
 	}
 }
