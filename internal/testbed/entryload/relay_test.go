@@ -34,6 +34,9 @@ type pendingResponse struct {
 	replies           *[cohortCount]cohortReply
 	// stalledPositions is nil in the first response to a gather.
 	stalledPositions []int
+	// isFinal marks the response with the timeouts of the paused sites, which follows the gather by remaining.
+	isFinal   bool
+	remaining time.Duration
 }
 
 // modelRelay responds to gathers with recorded replies. It implements mesh.Conn.
@@ -46,6 +49,8 @@ type modelRelay struct {
 	plans     [wire.PlanSlotCount][]siteModel
 	pending   []pendingResponse
 	scatterID uint64
+	// recent holds the first responses of the latest gathers.
+	recent [128]pendingResponse
 }
 
 func (*modelRelay) SetPacing(transport.Pacing) {}
@@ -71,13 +76,22 @@ func (r *modelRelay) Send(kind transport.Kind, parts ...[]byte) error {
 		gather, now := require.Value(wire.ParseGather(parts[0])), time.Now()
 		request, holdTime := require.Value(wire.ParseRequestBody(gather.Body)), rand.N(roundInterval)
 		r.scatterID++
-		r.pending = append(r.pending, pendingResponse{
+		accepted := &r.recent[r.scatterID%uint64(len(r.recent))]
+		*accepted = pendingResponse{
 			Response: wire.Response{
 				QueryID: gather.QueryID, RequestIndex: gather.RequestIndex, ScatterID: r.scatterID, IsSufficient: true, RoundInterval: roundInterval, HoldTime: holdTime,
 			},
 			receivedAt: now.Add(r.roundTrip), dueAt: now.Add(r.roundTrip + holdTime + siteRoundTrip),
-			targets: r.plans[gather.Slot], replies: getTraffic().repliesByKey[string(request.ProfileKey)],
-		})
+			targets: r.plans[gather.Slot], replies: getTraffic().repliesByKey[string(request.ProfileKey)], remaining: gather.Remaining,
+		}
+		r.pending = append(r.pending, *accepted)
+	case wire.KindWait:
+		var wait wire.Wait
+		require.Value(0, wire.Unmarshal(parts[0], &wait))
+		if final := r.recent[wait.ScatterID%uint64(len(r.recent))]; final.ScatterID == wait.ScatterID {
+			final.dueAt, final.isFinal = final.receivedAt.Add(final.remaining), true
+			r.pending = append(r.pending, final)
+		}
 	}
 	return nil
 }
@@ -107,6 +121,14 @@ func (r *modelRelay) runReader(ctx context.Context) {
 
 // appendItems also schedules the response with the stalled replies.
 func (r *modelRelay) appendItems(items []byte, response *pendingResponse) []byte {
+	if response.isFinal {
+		for position, site := range response.targets {
+			if site.status == wire.ItemSuspected {
+				items = wire.AppendItem(items, position, wire.ItemTimeout, nil)
+			}
+		}
+		return items
+	}
 	if response.stalledPositions != nil {
 		for _, position := range response.stalledPositions {
 			items = wire.AppendItem(items, position, wire.ItemReply, response.replies[response.targets[position].cohortIndex].data)
