@@ -69,6 +69,20 @@ A pooled workspace kept the arrays of the largest profile that it had decoded: b
 a failed query never returned its own, and `GOGC=250` multiplied the sum by 3.5. A query now holds what it needs, and the heap may grow by 384 MB or by its live size, whichever is more.
 The growth to 2.3 GB was not reproduced on this machine, so this cause is inferred from the code.
 
+## On 15 machines
+
+One run each of 2,000 sites at 1,000 queries/s. The later build also has the changes to the rounds and the method, and two of its entries' machines lost half of their cores, so **only the shares compare.**
+
+| | f34d8ada | deff0468 |
+|---|---|---|
+| share of an entry's CPU under the mutex | 31% | 22% |
+| of all its CPU: surveys, responses, the start with its routes | 5%, 3%, 6% | 6%, 5%, 4% |
+| decoding and deciding under the mutex | 12% | none |
+| the largest coordinator's memory | 1,253 MB | 854 MB |
+| a typical query's time in the closing rule; failed calls | 261 ms; 41% | 197 ms; 56% |
+
+Both runs were overloaded. Queries then stay open for a second and are surveyed every 50 ms, and a starved host stops the mutex's holder. No run has shown the gain on quiet machines.
+
 ## Wrong guesses
 
 - That a survey before and after the decision were the same. The first one sets the number of outstanding replies, with which the second noticed a backlog. Without that, a simulated outage missed its p99, with 318 ms against 262. The check is now explicit.
