@@ -53,7 +53,7 @@ A relay with spare credit used to stop at a third of the longest round, whatever
 | A long tail holds no credit. 14 runs of variants of `TestStarvedMachineCausesNoRefusal` | two refuse 24 and 39% of the queries | none refuses any |
 
 - **The relay's signal is the time in transit,** which excludes its sites: another relay would not make those faster. It counts responses after their query's close, which the [reverted first attempt](mass-restart.md) missed.
-  A threshold of 20 ms instead of 100 gained nothing that one run could show. The rule is off in a saturated network, where it was not measured.
+  A threshold of 20 ms instead of 100 gained nothing that one run could show. The rule is off in a saturated network, where that attempt failed more queries.
 - **An entry was the largest part of the slowest 1%** beside a starved machine, because each of its queries passes its scheduler about eight times.
 - **The refusals were rare but long:** one slow epoch cuts the credit, and the queries with credit are then no faster, so it stays low.
   The rule applies only below `second_path_rate`. Above it, a saturated network also has long tails, and admitting more would lengthen them.

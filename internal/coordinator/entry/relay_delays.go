@@ -63,10 +63,10 @@ func (d *relayDelays) recordDelays(source *RelayConn, response *wire.Response, n
 	wasMeasured := now-source.measuredAt < maxDelayAge
 	source.queueingDelay, source.measuredAt, source.requestedAt = response.QueueingDelay, now, start.startedAt
 	source.transitDelay = max(now-start.startedAt-response.Elapsed-source.minRoundTrip, 1)
-	// In a saturated network another relay would only add writes.
-	isSaturated := wire.IntervalPerQueueingDelay*d.medianQueueingDelay >= source.maxInterval
+	// In a saturated network another relay would only add writes. The deepest overload has no median.
+	maybeSaturated := d.medianQueueingDelay == 0 || wire.IntervalPerQueueingDelay*d.medianQueueingDelay >= source.maxInterval
 	switch {
-	case isSaturated || d.medianTransitDelay == 0 || source.transitDelay <= 2*d.medianTransitDelay+maxTransitExcess:
+	case maybeSaturated || source.transitDelay <= 2*d.medianTransitDelay+maxTransitExcess:
 		source.queuedSince = 0
 	case source.queuedSince == 0 || !wasMeasured:
 		source.queuedSince = now
@@ -101,6 +101,9 @@ func (m *Machine) compareRelays(now time.Duration) {
 		if !relay.lacksSpareCredit {
 			spareCount++
 		}
+	}
+	if 2*len(queueingDelays) <= len(transitDelays) { // The prompt relays do not stand for the network.
+		queueingDelays = nil
 	}
 	d.medianQueueingDelay, d.medianTransitDelay = findMedian(queueingDelays), findMedian(transitDelays)
 	d.isLightlyLoaded, d.comparedAt = 2*spareCount > len(transitDelays), now

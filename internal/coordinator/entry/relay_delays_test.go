@@ -94,3 +94,20 @@ func TestWakeUpDelayFollowsLateTimersAndDecays(t *testing.T) {
 		t.Errorf("the delay is %v, and %v after 10 s, expected about %v and 0", during, after, delay)
 	}
 }
+
+func TestPromptMinorityOfRelaysGivesNoMedian(t *testing.T) {
+	n := newBenchmarkNetwork(t)
+	old := n.startQuery(t)
+	n.now += maxDelayAge
+	recent := n.startQuery(t)
+	for index := range n.relays {
+		q := old
+		if index < len(n.relays)/3 {
+			q = recent
+		}
+		n.receiveResponse(t, q, index, wire.Response{QueueingDelay: time.Millisecond})
+	}
+	n.now += comparisonInterval
+	n.startQuery(t)
+	require.Equal(t, n.relayDelays.medianQueueingDelay, 0)
+}
