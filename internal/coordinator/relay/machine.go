@@ -27,8 +27,6 @@ type Settings struct {
 	MinRoundInterval time.Duration
 	// SecondPathRate is the number of gathers a second up to which the relay has spare credit.
 	SecondPathRate float64
-	// ClockOffset is the wall clock at the machine's time 0. A wrong one only leaves the rounds unaligned.
-	ClockOffset time.Duration
 	// OnUnrequestedReply reports a site's reply to a request that it was not sent.
 	OnUnrequestedReply func(siteName string)
 	// Trace is nil while the trace of queries is off. The machine only writes to it, so it changes no message.

@@ -72,7 +72,7 @@ func New(options Options) *Relay {
 	r.StartRecovery()
 	r.machine = NewMachine(Settings{
 		Definitions: definitions.NewSet(options.Definition), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
-		Trace: options.Trace, ClockOffset: time.Duration(r.startedAt.UnixNano()),
+		Trace: options.Trace,
 	})
 	r.timer = time.AfterFunc(Never, func() {
 		now := r.lock()

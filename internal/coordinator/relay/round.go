@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -15,6 +16,7 @@ const maxRetransmissionWait = 8 * time.Millisecond
 
 // rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
+	pacer transport.Pacer
 	// A scatter needs the next round at sendAt, and the pacing allows it at nextRoundAt.
 	sendAt, nextRoundAt time.Duration
 	// A long round has passes for retransmissions, the next from earliestPassAt on. passAt is when one is needed, or Never.
@@ -95,7 +97,7 @@ func (m *Machine) Tick(now time.Duration) {
 	if isPass {
 		m.earliestPassAt = now + m.MinRoundInterval
 	} else if m.RequestCount > previousCount {
-		m.nextRoundAt, m.earliestPassAt = m.alignTime(now)+m.roundInterval, now+m.MinRoundInterval
+		m.nextRoundAt, m.earliestPassAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now), now+m.MinRoundInterval
 	}
 	if now >= m.flushAt {
 		m.flushResponses(now)

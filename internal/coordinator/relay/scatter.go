@@ -119,7 +119,7 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 		m.closeScatter(s)
 		return
 	}
-	m.activate(s, max(m.alignTime(now)+m.roundInterval, m.alignTime(now+gather.Slack)))
+	m.activate(s, now+gather.Slack)
 }
 
 // areMostRepliesLate reports whether over half of targets reply, but after the first round. Redundant

@@ -49,7 +49,6 @@ func (m *Machine) updateRoundInterval() {
 		m.getIntervalForDelay(cmp.Or(m.networkDelay, m.queueingDelay)), min((intervalPerOwnDelay*m.queueingDelay).Round(time.Millisecond), ownInterval),
 		m.load.getRoundInterval(), m.MinRoundInterval,
 	)
-	m.roundInterval = alignedInterval
 	// The replies of a slow relay vary with its own queues, however short its rounds are.
 	m.lateMargin = max(m.roundInterval, ownInterval) - m.MinRoundInterval
 	if m.allowsPasses() {
@@ -70,12 +69,4 @@ func (m *Machine) getIntervalForDelay(delay time.Duration) time.Duration {
 
 func (m *Machine) allowsPasses() bool {
 	return m.load.countQueries(m.roundInterval) <= maxQueriesPerRoundWithPass
-}
-
-// alignedInterval is fixed, because relays with different intervals are not aligned.
-const alignedInterval = 60 * time.Millisecond
-
-// alignTime returns the last multiple of the round interval on the wall clock that is not after at.
-func (m *Machine) alignTime(at time.Duration) time.Duration {
-	return (at + m.ClockOffset).Truncate(m.roundInterval) - m.ClockOffset
 }
