@@ -72,7 +72,16 @@ A site returned its free memory after it had moved its heap to huge pages, which
 | **moved afterwards** | 7.9 of 11.4 | 460, 466, 481 |
 | the same, including pages that are less than a quarter in use | 10.2 of 13.2 | 469, 445, 470 |
 
-User mode is about half of a site's time, so the gain is about 3%. Relays of a tier also return their memory and stay in small pages. That was not changed, because their memory could not be measured at full size.
+User mode is about half of a site's time, so the gain is about 3%.
+
+A relay that is no entry returned its memory and never moved its heap. It now does both. For four runs, the small cluster's coordinators were patched to count as such relays:
+
+| relay | anonymous MB, with the patch's requests | CPU ms | samples in user mode |
+|---|---|---|---|
+| small pages | 68 to 71 | 47, 50, 53, 59 | 2,693, 2,846, 2,942, 3,017 |
+| **huge pages** | 80 to 83 | 43, 44, 47, 50 | 2,223, 2,329, 2,374, 2,453 |
+
+Neither the gain nor the memory was measured with the catalogs of 2,000 sites.
 
 ## No gain
 

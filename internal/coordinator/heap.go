@@ -73,7 +73,7 @@ func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 				hugepages.GrowHeap()
 				hugepages.CollapseHeap()
 			} else { // A relay allocates little for a query, and a large network has hundreds.
-				debug.FreeOSMemory()
+				hugepages.CompactHeap()
 			}
 		}
 	})
