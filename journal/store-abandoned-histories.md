@@ -24,5 +24,6 @@
 
 **The simulation** now lets a client report a lost register at a bare quorum, and checks that the register never returns. It finds the bug at seed 130 if the nodes drop their abandonments.
 Its two other finds were in the simulation itself: it kept only the last of a node's abandoned disks (seed 1255), and took an unpublished register for lost (seed 2157).
+Seeds 1 to 10,000 then had no safety violation. Seeds 200,001 to 210,000 of the earlier schedule had one stall, [a repeated founding](bugs/bug-repeated-founding.md) that the earlier code has too.
 
 **Cost.** After such a report the absent node nearly always refills. Each pull and its reply carry up to four abandonments, from the first such report on.

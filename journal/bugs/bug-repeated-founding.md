@@ -1,6 +1,6 @@
 # `--recover-without` during a store's first start founds two stores (open)
 
-**Found by** `TestSimulationWithForks`, seeds 85891 and 173677: the only stalls in 200,000 schedules.
+**Found by** `TestSimulationWithForks`, seeds 85891 and 173677, the only stalls in the first 200,000 schedules, and later 200147.
 
 **How it showed.** One node finished the first cold start and went down. The others restarted under the flag, and founded the store again. When the first returned, each side took the other for a foreign store, and waited for the operator.
 

@@ -22,5 +22,7 @@ Sealing a claimed incarnation was rejected on paper: a second process on an olde
 
 **The tests' own cost.** Pebble's crashable disk in memory copies a whole file at each sync, which is quadratic for a log, and touches each written byte under the race detector.
 `TestConformance` spent most of its time there, and ran into its timeout. A waiting recovery also pulled 100 times a second from each peer; it now slows to 10.
+At most 8 tests now run at once. On 2 cores with up to 60% steal, the package passed under the race detector with random stops of up to 3.5 s and of up to 6 s, in 394 s and 295 s of CPU time.
+What remains is the detector's own work on TLS and Pebble: a profile showed no single cause.
 
 **Cost.** A stop in the last step of the node's own recovery can take 60 s instead of 8. A recovery that has waited notices a change up to 6% of that time later, and at most 100 ms.
