@@ -14,7 +14,7 @@ The sites repeat 97 cohorts, which makes the search for equal packets 13% of an 
 - `BenchmarkEntry` runs a real entry in real time among modelled relays, with offline, paused and stalling sites. It has no sockets, HTTP or store client.
 - `BenchmarkAnswers` goes from the encoded replies to the stored record on one goroutine.
 
-**The machine lost 54 to 62% of its time to its host,** which also stops the holder of a mutex. CPU times are therefore inflated, and latencies show little. All runs start with empty caches.
+**Unless a table states its steal time, the machine lost 54 to 62% of its time to its host,** which also stops the holder of a mutex. CPU times are therefore inflated, and latencies show little. All runs start with empty caches.
 
 ## The limit
 
@@ -53,7 +53,27 @@ Decoding outside the mutex takes the same work off the contended path, and chang
 | one decision in the first round | 7.6, 7.6, 7.8 | 3.7, 4.0, 4.1 | 1.1, 0.8, 1.6 | 14, 7, 31 |
 | the three changes below, and [the cached sums](answer-cpu.md) | 6.6, 7.3, 6.6 | 2.8, 3.0, 3.3 | 1.2, 1.4, 1.3 | 7, 14, 26 |
 
-In each row an answer listed 20.0 sites as late, which are the paused ones.
+The same builds at 100 queries/s, with 1,000 queries and 0 to 3% of steal time; * marks 28%. The CPU is that of the whole process, with the modelled relays.
+
+| | CPU | waits for the mutex | p50 ms |
+|---|---|---|---|
+| before | 10.0, 8.8, 9.5 | 38, 34, 35 | 213, 213, 213 |
+| outside the mutex | 9.4, 7.9, 9.0 | 5.4, 3.8, 5.5 | 211, 210, 210 |
+| one decision | 5.9, 7.7*, 6.7 | 3.3, 53*, 4.0 | 208, 257*, 209 |
+| the rest | 5.2, 6.4*, 5.8 | 3.3, 39*, 3.5 | 207, 234*, 208 |
+
+In each row of both tables an answer listed 20.0 sites as late, which are the paused ones. The 2.5 to 2.8% of the queries that needed one failed, because the modelled relays did not yet report timeouts.
+
+"Before" already has the repair of a sum that allocated 3.3 MB for each query, which this benchmark found. With that and all other changes to the method and the rounds, at 100 queries/s and without a failure:
+
+| | f34d8ada | fd1a68c6 | steal time |
+|---|---|---|---|
+| 2,000 sites: CPU | 13.1, 13.1, 13.5 | 6.0, 6.8, 6.8 | 0, 17, 5% |
+| waits for the mutex | 152, 312, 157 | 4, 12, 7 | |
+| p50; p90 | 240, 275, 242; 307, 438, 299 | 210, 215, 210; 259, 265, 260 | |
+| 400 sites: CPU | 2.9, 3.5, 3.8 | 2.2, 2.8, 2.3 | 0, 3, 27% |
+
+The changes:
 
 - **Outside the mutex.** A survey freezes the query. Its owner decodes and decides, while the items of further responses are deferred, and the closing rule then applies to the state and the time of that survey.
   A reply that arrived meanwhile used to cause a second decision, under the mutex. Now it does only if the answer could not do without stragglers, if it is one of many, or if the query would fail.
@@ -81,7 +101,10 @@ One run each of 2,000 sites at 1,000 queries/s. The later build also has the cha
 | the largest coordinator's memory | 1,253 MB | 854 MB |
 | a typical query's time in the closing rule; failed calls | 261 ms; 41% | 197 ms; 56% |
 
-Both runs were overloaded. Queries then stay open for a second and are surveyed every 50 ms, and a starved host stops the mutex's holder. No run has shown the gain on quiet machines.
+Both runs were overloaded. Queries then stay open for a second and are surveyed every 50 ms, and a starved host stops the mutex's holder.
+On quieter machines, e3a94b04 failed 17% of the calls, had 19% of its CPU under the mutex, and **still spent 137 ms in the closing rule.** The machines with an entry ran 1.8 to 2.6 cores of coordinators, against 0.6 to 1.2 without,
+and more coordinator threads were waiting for a core than running on most of them. That figure includes every wait for a processor, so the trace cannot tell how much of it is the mutex.
+The benchmark, with a core for each thread and no sockets, does not reproduce it.
 
 ## Wrong guesses
 
