@@ -75,7 +75,26 @@ Wrong guess: that aligned rounds would save half an interval. A query does wait 
 The sites of a machine also wake together. The p99 cannot gain in any case, because 1% of the queries just miss a round.
 One frame for each entry and round was not built: at 200/s an entry has about one query in a round, and a frame that just misses its round costs a whole one.
 
+## On 15 machines
+
+2,000 sites at 200/s, one run per row unless two are listed. **The later builds also have that day's changes of the sites, the entries and the method, so the rows do not show this entry's own gain.**
+
+| build | stolen cores | p50, p99 ms | queries that wait | CPU ms |
+|---|---|---|---|---|
+| f34d8ada | 6 to 10 | 271, 505 | 1.4% | 182 |
+| e3a94b04, traced and profiled | 8 | 233, 403 | 1.3% | 168 |
+| a scratch build with aligned rounds of 50 ms | 6 to 10 | 246, 380; 253, 446 | 1.3% | 141 to 142 |
+| with two starved machines: 4.5 times the median | 4 to 4.8 of 8 on each | 512, 1,400 | 8% | 187 |
+| the same: aligned rounds of 50 ms | the same | 600, 1,644 | 14% | 162 |
+| the same: eight times, and one of the two limited to 3 cores | the same | 694, 1,784 | 20% | 186 |
+
+With the starved machines at most one call failed in each run, where earlier builds had failed 14 to 27% on other hosts. **The p99 of 500 ms is missed,** because the sites of such a machine have no other route.
+At 1,000/s, 17% of the calls still fail, with the entries' two processors saturated.
+
+The aligned build saves 16% of the CPU and costs 13 to 20 ms at the median. The runs do not separate its alignment from its longer rounds, or from the other row's trace.
+The factor stays at eight, because a larger one also applies to the peak at 400 sites, where it was not measured. Unaligned rounds of 50 ms are the next run to make.
+
 ## What stands in the way
 
-A p99 of 250 ms at 2,000 sites leaves the gather about 165 ms: the trace has 85 ms for the hop to the entry, the save and the return. The wire takes 100 of those, and a retransmission 45.
+Over 1% of the queries wait for a late site, so the p99 is one of those waits. Without them, a p99 of 250 ms at 2,000 sites leaves the gather about 165 ms: the trace has 85 ms for the hop to the entry, the save and the return. The wire takes 100 of those, and a retransmission 45.
 That leaves 20 ms for the round and all queues, but a round of 20 ms costs 100,000 wake-ups of sites a second. The fifth row of the first table shows the price: 40% more CPU for 25 ms.
