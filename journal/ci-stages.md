@@ -10,14 +10,15 @@ The figures here are from six virtual cores with 45 to 65% steal, which also inf
 | longer timeouts or lighter workloads | Not tried: they are what the tests check. |
 | `nice` for the steps that compute | Not tried: a host that withholds a virtual core does not see priorities in the guest. |
 | one step at a time | Not tried: most tests with real timeouts wait, so the machine would be idle. |
-| three stages: computations; real timeouts; the fault schedule alone. `GOMAXPROCS` gives a step 8 cores | Chosen. It costs wall time, because the fault schedule's 7 minutes overlap nothing. |
+| three stages: computations; real timeouts; the fault schedule alone. `GOMAXPROCS` gives a step 8 cores | Chosen. It costs wall time, because the fault schedule's 6 minutes overlap nothing. |
 
 A package is in the second stage unless the script lists it as computing, so a new one is safe by default.
 
 ## Why the fault schedule needs idle cores
 
-On the six cores, 306 of 83,771 calls missed the limit of 3 s, and no other check of the history failed. Most of them fell into the restarts of sites in `rolling-restart`, and the others into a stall of the whole cluster.
+On the six cores, 306 of 83,771 requests missed the limit of 3 s, and no other check of the history failed. Most of them fell into the restarts of sites in `rolling-restart`, and the others into a stall of the whole cluster.
 A query that needs a restarting site waits for it. A start makes its store calls in sequence, and took 1.3 to 4.9 s there, against about 1.2 s on idle cores.
+`rolling-restart` lasted 127 s in that run, 95 s in CI, and 60 s in a later run that passed on the six cores at about 3% steal, with no call over 1.6 s in it.
 
 The first guess was the nice value of 10 with which a site loads its evidence. A build that loaded at the usual priority after a planned stop ran beside the unchanged one, with 10 sites each:
 
@@ -39,4 +40,5 @@ That is one run each, and the mean did not move, so the change was dropped. It m
 | All 140 tests of the page ran twice, and their work is the browser's. | 14 s of Go's CPU time in 334 s | The detector gets seven. |
 
 `Definition.Digest` takes 2 to 8% in three packages. A cache in the vocabulary was built and dropped: a mapping's gene aliases change a copy of the vocabulary, which would have kept the old digest.
+The total CPU time of CI was not measured before or after. Each step now prints its own.
 The coordinator's tests have no such waste. A fifth of their time is TLS handshakes.

@@ -11,8 +11,8 @@
 | rows response | Parsing exceeded its 2.5 s. | It runs on simulated time. |
 | file faults | A withdrawal in a trial's set-up failed. One goroutine serves the system calls of all trials, and 18 ran at once. | Two run at once. |
 | large rebuild log | Encoding 100,000 withdrawals takes 25 s of CPU time with the race detector, beside timeouts of 3 to 30 s. The failure was not reproduced. | It runs only without the detector. |
-| fault schedule | CI's log lacked the failed check. On six starved cores only the limit of 3 s for a call failed, in 306 of 83,771 calls. | It runs alone, unchanged. |
+| fault schedule | CI's log lacked the failed check. On six starved cores only the limit of 3 s for a call failed, in 306 of 83,771 requests. | It runs alone, unchanged. |
 
 **Fix.** `.ci/run` has [three stages](../ci-stages.md), and its output ends with each failure's own lines.
 
-**Test.** The first three passed on six cores with about 60% steal, beside other tests. The fault schedule needs more processor time than that.
+**Test.** The file faults passed twice with the race detector on six cores with about 60% steal, beside other tests. The fault schedule passed on those cores when the host took little of them.
