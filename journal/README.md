@@ -109,6 +109,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A third of the sites restart together](mass-restart.md) | current |
 | [What the slowest queries and consultations wait for](narrow-profiles.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
+| [One round interval, and routes around slow machines](common-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |
 | [A backlog that fed itself](saturation.md) | current |
@@ -129,6 +130,9 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The cost of an answer, apart from its gather](answer-cpu.md) | current |
 | [The cost of a query at the sites and in the transport](site-query-cost.md) | current |
 | [Wake-ups of a mostly idle site](site-wakeups.md) | current |
+| [What a round costs a site](site-round.md) | current |
+| [What an entry does under its mutex, and for each site](entry-cost.md) | current |
+| [The faster design on separate machines](speed-on-separate-machines.md) | current |
 | [The size of a node, and its cost per round](node-size.md) | current |
 | [The disk operations of a site](site-disk-operations.md) | current |
 | [Measurements on separate machines](field-measurements.md) | current |
@@ -150,6 +154,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The privacy officer's page](officer-page.md) | current |
 | [The budget's forecast](budget-forecast.md) | current |
 | [Old state without a restart](memory-snapshots.md) | current |
+| [Keeping a site's heavy work out of its serving process](site-workers.md) | current |
 
 ## Store
 
@@ -171,6 +176,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Serving during a refill](store-partial-refill.md) | current |
 | [Raft store](raft-store.md) | superseded by [store-design](store-design.md) |
 | [Store measurements of the first release](store-measurements.md) | superseded by [store-requests](store-requests.md) |
+| [Keeping a lost history out after a client has reported its loss](store-abandoned-histories.md) | current |
 
 ## Operations
 
@@ -223,3 +229,4 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Review of the site's speed changes](site-review.md) | current |
 | [Bugs in the entry, relay and roster](coordinator-bugs.md) | current |
 | [Faults on ten machines, first release](first-release-faults.md) | superseded by [independent-fault-check](independent-fault-check.md) |
+| [CI in stages](ci-stages.md) | current |
