@@ -53,6 +53,8 @@ type siteTracker struct {
 	recoveredAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it. Afterwards it is when that state ended.
 	offlineUntil time.Duration
+	// backloggedAt is when a relay last replaced a report of the site's backlog, or 0.
+	backloggedAt time.Duration
 }
 
 // getSite returns the tracker of the named site. A new site has offlineDelay to attach.
@@ -143,6 +145,16 @@ func (s *siteTracker) hasBacklog(now time.Duration) bool {
 	return slices.ContainsFunc(s.relays, func(relay *RelayConn) bool {
 		return slices.Contains(relay.presence.BackloggedSites, s.name) && relay.isResponsive(now)
 	})
+}
+
+// recordBacklogs notes that the backlogs of replaced, which may be nil, lasted until now.
+func (d *detector) recordBacklogs(replaced *wire.Presence, now time.Duration) {
+	if replaced == nil {
+		return
+	}
+	for _, name := range replaced.BackloggedSites {
+		d.getSite(name, now).backloggedAt = now
+	}
 }
 
 // observeSite returns the state that the current reports show, which is never siteOffline.

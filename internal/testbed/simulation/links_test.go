@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,4 +140,27 @@ func TestBlockedSyncOfASiteSavesNoEscalation(t *testing.T) {
 	if first.err == nil || retry.err != nil || !retry.record.Decision.HasFigures() {
 		t.Errorf("the query gave %v and its retry %v, expected an error and figures", first, retry)
 	}
+}
+
+// listEscalatingSeeds returns those of seeds whose link schedule saves an escalation for lack of a healthy site.
+func listEscalatingSeeds(t *testing.T, seeds ...uint64) []uint64 {
+	return slices.DeleteFunc(seeds, func(seed uint64) bool {
+		violation := RunLinkSchedule(seed, nil).Violation
+		if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
+			t.Fatal(violation)
+		}
+		return violation == nil
+	})
+}
+
+// In these schedules a relay reports the backlog of a narrow uplink during a query, and no longer at its deadline.
+func TestBacklogThatEndsBeforeTheDeadlineSavesNoEscalation(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, len(listEscalatingSeeds(t, 9069, 9106)), 0)
+}
+
+// In these schedules a site sends through an uplink of 2,000 bytes/s, and no relay reports a backlog during the query.
+func TestKnownIssueUnreportedBacklogSavesAnEscalation(t *testing.T) {
+	t.Parallel()
+	require.KnownIssue(t, len(listEscalatingSeeds(t, 9029, 9238)) > 0, false, true)
 }
