@@ -4,6 +4,7 @@ import queue
 import select
 import threading
 import unittest
+import unittest.mock
 
 import oncopool
 
@@ -87,9 +88,11 @@ class ClientTest(unittest.TestCase):
         oncopool.Client([self.start_slow_server(endings, b"overloaded") for _ in range(3)], "token", timeout_seconds=60).submit_query(PROFILE)
         self.assertEqual(len(self.requests), 1)
 
+    # The remembered overload would otherwise end within milliseconds of the first call's timeout.
+    @unittest.mock.patch.multiple(oncopool.client, MAX_QUERY_SECONDS=60, HEDGE_DELAY_SECONDS=60)
     def test_second_refusal_for_overload_delays_the_retries_of_every_call(self):
         headers = [("Retry-After", 60), ("Oncopool-Overload", 1)]
-        client = oncopool.Client([self.start_server(503, headers=headers) for _ in range(4)], "token")
+        client = oncopool.Client([self.start_server(503, headers=headers) for _ in range(4)], "token", timeout_seconds=3)
         for expected_count in (2, 3):
             with self.assertRaises(oncopool.UnavailableError):
                 client.submit_query(PROFILE)
