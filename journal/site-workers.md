@@ -19,7 +19,7 @@ Under a limit of three times its serving size, [one withdrawal ended the site fo
 ## Design
 
 A `versions.Task` is a function of `data_dir` and a CBOR input. The site decides on every task, so the command adds no second path: it only executes what arrives on its socket, if both are of one release.
-A task takes the import lock and commits as the site did, so a killed one is a killed import. The definition travels with it, because the files may have changed since the site's start.
+The site holds the import lock and commits. A task only writes a temporary file, so the site can [abandon it at any time](bugs/bug-stopped-command-blocks-site.md). The definition travels with a task, because the files may have changed since the site's start.
 A worker is `/proc/self/exe`, which survives an upgrade in place. It ends with its standard input, and raises its own `oom_score_adj`.
 
 Evidence of under 1 MiB is handled in place, since a process costs more than it protects. A starting site also builds its catalog in place: that adds about 30 MiB at 70,000 patients, where a worker would add 177.

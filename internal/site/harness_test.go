@@ -55,6 +55,7 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The heap is small, so the default spends a fifth of the time in the collector.
 	debug.SetMemoryLimit(2 << 30)
 	exitIfWorker()
+	exitIfStoppingCommand()
 	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()
 	browser.Stop()

@@ -4,21 +4,41 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/attestation"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-const workerArgument = "run-worker"
+const (
+	workerArgument          = "run-worker"
+	stoppingCommandArgument = "run-stopping-command"
+)
+
+// exitIfStoppingCommand changes the floor of the site in os.Args[2], if a test has started this binary for that. The process stops itself at its first task.
+func exitIfStoppingCommand() {
+	if len(os.Args) != 3 || os.Args[1] != stoppingCommandArgument {
+		return
+	}
+	ctx := control.OfferRunner(context.Background(), func(ctx context.Context, _ []byte) ([]byte, error) {
+		require.Value(0, syscall.Kill(os.Getpid(), syscall.SIGSTOP))
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	require.Value(control.SendCommand(ctx, &config.Site{Node: config.Node{DataDir: os.Args[2]}}, control.Command{Floor: new(21)}))
+	os.Exit(0)
+}
 
 // exitIfWorker runs a task if a site has started the test binary as its worker.
 func exitIfWorker() {
@@ -136,6 +156,42 @@ func TestWorkerTakesOverTheTaskOfAnInterruptedCommand(t *testing.T) {
 	require.Equal(t, ctx.Err(), context.Canceled)
 	require.Equal(t, n.sendCommand(control.Command{}).EvidenceVersion, 2)
 	n.expectPatientCount(getGroupKey(0), 0)
+}
+
+func TestWorkerRepeatsATaskThatFailsInTheCommand(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.useWorkers()
+	n.importCases(formatCases(40))
+	n.startSite()
+	conn := n.getConn("c0")
+	withoutEvidence := *n.cfg
+	withoutEvidence.DataDir = t.TempDir()
+	status := require.Value(control.SendCommand(versions.OfferProcess(t.Context(), &withoutEvidence), n.cfg, control.Command{Floor: new(41)}))
+	require.Equal(t, status.EvidenceVersion, 2)
+	n.expectPatientCount(getGroupKey(0), 0)
+	require.NoError(t, conn.Err())
+}
+
+func TestSiteAcceptsWithdrawalsWhileACommandIsStopped(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.useWorkers()
+	n.importCases(formatCases(40))
+	n.startSite()
+	command := exec.CommandContext(t.Context(), require.Value(os.Executable()), stoppingCommandArgument, n.cfg.DataDir)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // The kernel sends SIGHUP to a process group that is orphaned while a member is stopped.
+	require.NoError(t, command.Start())
+	var waitStatus syscall.WaitStatus
+	require.Value(syscall.Wait4(command.Process.Pid, &waitStatus, syscall.WUNTRACED, nil))
+	require.Equal(t, waitStatus.Exited(), false)
+
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout+time.Minute)
+	defer cancel()
+	require.Value(versions.Withdraw(ctx, n.cfg, []string{getPatientID(0, 0), getPatientID(0, 1), getPatientID(0, 2)}, false))
+	n.expectPatientCount(getGroupKey(0), 37)
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, command.Wait())
 }
 
 func TestAttestationOpensOnlyAnEarlierVersionAndOnlyInAWorker(t *testing.T) {

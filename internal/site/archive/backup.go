@@ -106,7 +106,7 @@ func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error
 		if name != "." && !slices.Contains(backupEntries, topName) {
 			return nil
 		}
-		if err != nil || entry.IsDir() || name == stagingName || name == datadir.SettingsFileName {
+		if err != nil || entry.IsDir() || name == stagingName || name == datadir.SettingsFileName || versions.IsTemporaryFile(entry.Name()) {
 			return err
 		}
 		return errors.Join(addToArchive(archive, cfg.DataDir, name), ctx.Err())

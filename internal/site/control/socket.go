@@ -35,7 +35,7 @@ var ErrUnreachable = errors.New("a process uses data_dir but accepts no command;
 type commandResult struct {
 	Status Status
 	Error  string
-	// Task is set in a message that precedes the result. The sender responds with the output of its TaskRunner, or null.
+	// Task is set in a message that precedes the result. The sender responds with taskMessages.
 	Task []byte `json:",omitempty"`
 }
 

@@ -1,11 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tolvera.example/oncopool/internal/node"
 )
@@ -13,7 +16,25 @@ import (
 // TaskRunner returns the encoded result of an encoded task (versions.Task). Its error means that there is no result.
 type TaskRunner func(ctx context.Context, task []byte) ([]byte, error)
 
-var errTaskRefused = errors.New("the command's sender could not run the task")
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// maxMissedHeartbeatCount detects a stopped sender. It counts the site's ticks, so a stall of the whole machine adds only one.
+	maxMissedHeartbeatCount = 10
+	// senderTaskTimeout bounds the wait for a sender that is slow, or blocked in its task.
+	senderTaskTimeout = 10 * time.Minute
+)
+
+var (
+	errTaskRefused   = errors.New("the command's sender could not run the task")
+	errSenderTimeout = errors.New("the command's sender is stopped or too slow")
+)
+
+// taskMessage is what a sender writes after a commandResult with a Task. Its zero value is a heartbeat.
+type taskMessage struct {
+	IsDone bool `json:",omitempty"`
+	// Output is nil if the TaskRunner returned an error.
+	Output []byte `json:",omitempty"`
+}
 
 type (
 	offeredRunnerKey struct{}
@@ -48,11 +69,29 @@ func exchangeCommand(ctx context.Context, conn net.Conn, command Command) (comma
 		if err := decoder.Decode(&result); err != nil || result.Task == nil || run == nil {
 			return result, err
 		}
-		// A pause has its result before its tasks end.
-		go func() {
-			output, _ := run(ctx, result.Task) // Without an output, the site runs the task itself.
-			_ = json.NewEncoder(conn).Encode(output)
-		}()
+		go answerTask(ctx, conn, run, result.Task) // A pause has its result before its tasks end.
+	}
+}
+
+// answerTask writes heartbeats to conn while run executes task, and then its output. After a failed write the site runs the task itself.
+func answerTask(ctx context.Context, conn net.Conn, run TaskRunner, task []byte) {
+	outputs := make(chan []byte, 1)
+	go func() {
+		output, err := run(ctx, task)
+		if err != nil {
+			output = nil
+		}
+		outputs <- output
+	}()
+	for message := (taskMessage{}); !message.IsDone; {
+		select {
+		case message.Output = <-outputs:
+			message.IsDone = true
+		case <-time.After(heartbeatInterval):
+		}
+		if json.NewEncoder(conn).Encode(message) != nil {
+			return
+		}
 	}
 }
 
@@ -61,17 +100,53 @@ func withSenderRunner(ctx context.Context, conn net.Conn, command *Command) cont
 	if command.RunnerVersion != node.GetVersion() {
 		return ctx
 	}
-	var mutex sync.Mutex
-	decoder := json.NewDecoder(conn)
-	return context.WithValue(ctx, senderRunnerKey{}, TaskRunner(func(_ context.Context, task []byte) (output []byte, err error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err = json.NewEncoder(conn).Encode(commandResult{Task: task}); err == nil {
-			err = decoder.Decode(&output)
+	sender := &senderRunner{conn: conn, decoder: json.NewDecoder(conn)}
+	return context.WithValue(ctx, senderRunnerKey{}, TaskRunner(sender.runTask))
+}
+
+// senderRunner is the site's end of the connection to a command's sender.
+type senderRunner struct {
+	conn    net.Conn
+	decoder *json.Decoder
+	mutex   sync.Mutex
+	// err is the first failure. The sender then gets no further task, because a late output would pass for the result of that one.
+	err error
+}
+
+func (s *senderRunner) runTask(ctx context.Context, task []byte) (output []byte, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		output, s.err = s.awaitOutput(ctx, task)
+	}
+	return output, s.err
+}
+
+func (s *senderRunner) awaitOutput(ctx context.Context, task []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, senderTaskTimeout, errSenderTimeout)
+	defer cancel()
+	var missedCount atomic.Int32
+	var message taskMessage
+	result := make(chan error, 1)
+	go func() { // It ends with conn at the latest. The write too can block on a stopped sender.
+		err := json.NewEncoder(s.conn).Encode(commandResult{Task: task})
+		for err == nil && !message.IsDone {
+			err = s.decoder.Decode(&message)
+			missedCount.Store(0)
 		}
-		if err == nil && output == nil {
-			err = errTaskRefused
+		result <- err
+	}()
+	for ; missedCount.Load() < maxMissedHeartbeatCount; missedCount.Add(1) {
+		select {
+		case err := <-result:
+			if err != nil || message.Output == nil {
+				return nil, cmp.Or(err, errTaskRefused)
+			}
+			return message.Output, nil
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(heartbeatInterval):
 		}
-		return output, err
-	}))
+	}
+	return nil, errSenderTimeout
 }

@@ -56,7 +56,7 @@ func TestRebuildAfterMergesIsRepeatedByTheGuardOfItsRelease(t *testing.T) {
 		input.WalksLinks = !comparesPersons
 		name := control.VersionName{Number: parent.Number() + 1, ID: [16]byte(require.Value(disclosure.Rebuild(input)).ComputeReleasesDigest(parent.Head.GetName().ID))}
 		// The earlier release logs no ComparesPersons, and drops it after a downgrade.
-		repeated := require.Value(store.applyRebuild(parent, nil, Rebuild{Name: name, Rules: parent.Head.Rules, Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}, nil))
+		repeated := require.Value(store.commitRebuild(parent, nil, Rebuild{Name: name, Rules: parent.Head.Rules, Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}, nil))
 		require.Equal(t, repeated.Head.RebuildLog.Rebuilds[0].ComparesPersons, comparesPersons)
 		require.Equal(t, countPatients(repeated) == earlierCount, !comparesPersons)
 		if next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}})); countPatients(next) == earlierCount {

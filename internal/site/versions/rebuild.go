@@ -42,19 +42,26 @@ type rebuildInput struct {
 }
 
 var (
-	rebuildTask = NewTask("rebuild the evidence", func(ctx context.Context, v *Store, input rebuildInput) (Head, error) {
-		return v.replaceNewest(ctx, func(head Head) (*Loaded, error) { return v.applySettings(head, input) })
-	})
-	repeatTask = NewTask("repeat a rebuild of the evidence", func(ctx context.Context, v *Store, input rebuildInput) (Head, error) {
-		return v.replaceNewest(ctx, func(head Head) (*Loaded, error) { return v.applyLoggedRebuild(head, input) })
-	})
+	rebuildTask = newRebuildTask("rebuild the evidence", (*Store).applySettings)
+	repeatTask  = newRebuildTask("repeat a rebuild of the evidence", (*Store).applyLoggedRebuild)
 )
+
+// newRebuildTask returns a task that calls build with the head on disk. Only replaceNewest may run it.
+func newRebuildTask(name string, build func(*Store, Head, rebuildInput) (*stagedVersion, error)) Task[rebuildInput, *stagedVersion] {
+	return NewTask(name, func(_ context.Context, v *Store, input rebuildInput) (*stagedVersion, error) {
+		head, err := v.ReadHead()
+		if err != nil {
+			return nil, err
+		}
+		return build(v, head, input)
+	})
+}
 
 // rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
 func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
 	rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: current.Withdrawn, FileFormat: disclosure.FileFormat}
 	rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
-	head, err := rebuildTask.Run(ctx, v, rebuildInput{rebuild, v.readDefinitionFiles()})
+	head, err := v.replaceNewest(ctx, rebuildTask, rebuildInput{rebuild, v.readDefinitionFiles()})
 	if err != nil {
 		return nil, err
 	}
@@ -73,12 +80,12 @@ func (v *Store) openSuccessor(loaded *Loaded, head Head) (*Loaded, error) {
 	return opened, err
 }
 
-// applySettings commits the successor of head, unless an import has applied input first.
-func (v *Store) applySettings(head Head, input rebuildInput) (*Loaded, error) {
+// applySettings stages the successor of head. It returns nil if an import has applied input first.
+func (v *Store) applySettings(head Head, input rebuildInput) (*stagedVersion, error) {
 	rebuild := input.Rebuild
 	previous, err := v.Open(head)
 	if err != nil || v.canServe(previous, rebuild.Rules) && !previous.NeedsSections() && !previous.HasOtherNames(v.definition) {
-		return previous, err
+		return nil, err
 	}
 	rebuild.Withdrawn = slices.DeleteFunc(slices.Clone(rebuild.Withdrawn), func(pseudonym uint64) bool {
 		_, isExcluded := slices.BinarySearch(previous.ListWithdrawn(), pseudonym)
@@ -121,26 +128,28 @@ func hasRules(version *disclosure.Version, rules control.BuildRules) bool {
 	return control.NewBuildRules(policy.Floor, policy.NoiseVariance, version.ListWithdrawn()) == rules
 }
 
-// replaceNewest calls build with the head on disk, under the import lock, and returns the head of its result.
-func (v *Store) replaceNewest(ctx context.Context, build func(Head) (*Loaded, error)) (Head, error) {
+// replaceNewest runs task under the import lock, commits its result and returns the head on disk.
+// The lock and the commit stay in this process, so a stopped or abandoned task blocks and changes nothing.
+func (v *Store) replaceNewest(ctx context.Context, task Task[rebuildInput, *stagedVersion], input rebuildInput) (Head, error) {
 	lock, err := LockImports(ctx, v.cfg)
 	if err != nil {
 		return Head{}, err
 	}
 	defer lock.Close()
-	head, err := v.ReadHead()
-	if err != nil {
+	if err := v.removeTemporaryFiles(); err != nil {
 		return Head{}, err
 	}
-	built, err := build(head)
+	staged, err := task.Run(ctx, v, input)
 	if err != nil {
 		return Head{}, err
+	} else if staged == nil {
+		return v.ReadHead()
 	}
-	return built.Head, nil
+	return v.commitStaged(staged)
 }
 
-// applyRebuild commits the successor of previous. If rebuild has a name, the result must have the same one.
-func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*Loaded, error) {
+// applyRebuild stages the successor of previous. If rebuild has a name, the result must have the same one.
+func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*stagedVersion, error) {
 	defer lowerGCPercent()()
 	head := previous.Head
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)
@@ -168,7 +177,7 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 		head.PairedNumber = previous.Number()
 	}
 	head.addRebuild(rebuild, encodedFiles)
-	return v.commit(head, name, version, rebuild.Rules)
+	return v.stageVersion(version, stagedVersion{Head: head, Name: name, Rules: rebuild.Rules})
 }
 
 // RepeatRebuild commits and returns the first version of log that loaded lacks. If loaded has other rebuilds of
@@ -190,15 +199,16 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 	if err != nil {
 		return nil, err
 	}
-	head, err := repeatTask.Run(ctx, v.WithDefinition(resolved.Active), rebuildInput{rebuild, encodedFiles})
+	head, err := v.WithDefinition(resolved.Active).replaceNewest(ctx, repeatTask, rebuildInput{rebuild, encodedFiles})
 	if err != nil {
 		return nil, err
 	}
 	return v.openSuccessor(loaded, head)
 }
 
-// applyLoggedRebuild commits the version that input names.
-func (v *Store) applyLoggedRebuild(head Head, input rebuildInput) (previous *Loaded, err error) {
+// applyLoggedRebuild stages the version that input names.
+func (v *Store) applyLoggedRebuild(head Head, input rebuildInput) (_ *stagedVersion, err error) {
+	var previous *Loaded
 	rebuild := input.Rebuild
 	if head.GetName().Number >= rebuild.Name.Number {
 		previous, err = v.openParent(head, rebuild.Name.Number-1)

@@ -50,7 +50,7 @@ func TestRebuildIsRepeatedByTheRulesOfItsRelease(t *testing.T) {
 	input.IsFormat3 = true
 	published := require.Value(disclosure.Rebuild(input))
 	logged := Rebuild{Name: control.VersionName{Number: 2, ID: [16]byte(published.ComputeReleasesDigest(parent.Head.GetName().ID))}, Rules: parent.Head.Rules}
-	repeated := require.Value(store.applyRebuild(parent, nil, logged, nil))
+	repeated := require.Value(store.commitRebuild(parent, nil, logged, nil))
 	next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}}))
 	if isInRepeated, isInNext := hasPacket(repeated.Version, "KIT:exon11"), hasPacket(next.Version, "KIT:exon11"); isInRepeated || !isInNext {
 		t.Errorf("the deletion is in exon 11: %t in the repeated rebuild and %t in the next, expected false and true", isInRepeated, isInNext)
@@ -112,8 +112,8 @@ func TestRebuildIsRepeatedAfterADowngradeDroppedItsFormat(t *testing.T) {
 	}
 	store, parent := importPatients(t, newDefinition("zq-1234"), "zq-1234,PR,")
 	store = require.Value(NewStore(store.cfg, newDefinition("ZQ-1234")))
-	published := require.Value(store.applyRebuild(parent, nil, Rebuild{Rules: parent.Head.Rules, FileFormat: disclosure.FileFormatWithoutSections}, nil))
-	repeated := require.Value(store.applyRebuild(parent, nil, Rebuild{Name: published.Head.GetName(), Rules: parent.Head.Rules}, nil))
+	published := require.Value(store.commitRebuild(parent, nil, Rebuild{Rules: parent.Head.Rules, FileFormat: disclosure.FileFormatWithoutSections}, nil))
+	repeated := require.Value(store.commitRebuild(parent, nil, Rebuild{Name: published.Head.GetName(), Rules: parent.Head.Rules}, nil))
 	if actual := repeated.Head.RebuildLog.Rebuilds[0].FileFormat; actual != disclosure.FileFormatWithoutSections {
 		t.Errorf("the repeated rebuild has FileFormat %d, expected %d", actual, disclosure.FileFormatWithoutSections)
 	}
@@ -151,7 +151,7 @@ func TestLargestDefinitionIsLogged(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte("symbol,aliases,note\nKRAS,ZQX1,"+base64.StdEncoding.EncodeToString(noise)), 0o600))
 		networkDefinition := require.Value(definitions.ReadFiles(&config.Network{GeneAliasesFile: path}))
 		store, parent := importPatients(t, definition.DefaultDefinition(), "taxane,PR,")
-		published := require.Value(store.WithDefinition(networkDefinition).applyRebuild(parent, nil,
+		published := require.Value(store.WithDefinition(networkDefinition).commitRebuild(parent, nil,
 			Rebuild{Definition: networkDefinition.Key, Rules: parent.Head.Rules, FileFormat: disclosure.FileFormat}, networkDefinition.Encoded))
 		_, err := store.RepeatRebuild(t.Context(), parent, new(published.Head.mergeRebuildLogs()), definitions.NewSet(definition.DefaultDefinition()),
 			func(wire.DefinitionKey) ([]byte, error) { return nil, errLost })
@@ -184,7 +184,7 @@ func TestRepeatedRebuildOfFormat3RecordsNoLastChange(t *testing.T) {
 	rules := parent.Head.Rules
 	rules.Floor = 5
 	for fileFormat, expected := range map[int]uint64{0: 1, disclosure.FileFormat: 2} {
-		if actual := require.Value(store.applyRebuild(parent, nil, Rebuild{Rules: rules, FileFormat: fileFormat}, nil)).GetLastChangeNumber(); actual != expected {
+		if actual := require.Value(store.commitRebuild(parent, nil, Rebuild{Rules: rules, FileFormat: fileFormat}, nil)).GetLastChangeNumber(); actual != expected {
 			t.Errorf("FileFormat %d gives the last change %d, expected %d", fileFormat, actual, expected)
 		}
 	}
@@ -196,7 +196,7 @@ func TestParentOpensAcrossPagesOfTheLog(t *testing.T) {
 	for index := range byte(3) { // Each definition takes a page.
 		names = append(names, loaded.Head.GetName())
 		rebuild := Rebuild{Definition: wire.DefinitionKey{ID: wire.DefinitionID{1}, FilesHash: [8]byte{index + 1}}, Rules: loaded.Head.Rules, FileFormat: disclosure.FileFormat}
-		loaded = require.Value(store.applyRebuild(loaded, nil, rebuild, make([]byte, maxRebuildLogBytes/2)))
+		loaded = require.Value(store.commitRebuild(loaded, nil, rebuild, make([]byte, maxRebuildLogBytes/2)))
 	}
 	for rebuildCount, name := range names {
 		parent, err := store.openParent(loaded.Head, name.Number)
@@ -205,4 +205,17 @@ func TestParentOpensAcrossPagesOfTheLog(t *testing.T) {
 			t.Errorf("got version %v with %d rebuilds, expected %v with %d", parent.Head.GetName(), actual, name, rebuildCount)
 		}
 	}
+}
+
+// commitRebuild commits and opens the result of applyRebuild.
+func (v *Store) commitRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*Loaded, error) {
+	staged, err := v.applyRebuild(previous, reverted, rebuild, encodedFiles)
+	if err != nil {
+		return nil, err
+	}
+	head, err := v.commitStaged(staged)
+	if err != nil {
+		return nil, err
+	}
+	return v.Open(head)
 }

@@ -19,6 +19,7 @@ import (
 
 // Task is work that opens evidence versions from data_dir, and so takes a multiple of the memory that serving does. A running
 // site passes it to the process of the command that caused it, or else to a worker process. See journal/site-workers.md.
+// The site can abandon that process, which may resume at any time. So a task takes no lock, and changes no file that a head names.
 type Task[Input, Result any] struct {
 	name    string
 	execute func(context.Context, *Store, Input) (Result, error)
@@ -83,17 +84,14 @@ func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input)
 		t.name, wire.Marshal(input), config.GetNetworkVersion(), store.workers.ownDefinition,
 		store.definitionKey, store.encodedDefinition, store.getDefinitionDigest(),
 	})
-	var output []byte
+	var response taskResponse
 	runInSender := control.GetSenderRunner(ctx)
 	if runInSender != nil {
-		output, err = runInSender(ctx, request)
+		response, err = decodeResponse(runInSender(ctx, request))
 	}
-	if runInSender == nil || err != nil { // An interrupted command leaves its change saved.
-		output, err = store.workers.runTask(ctx, t.name, workerInput{store.cfg.DataDir, store.Secret, request})
-	}
-	var response taskResponse
-	if err == nil {
-		err = taskDecoder.Unmarshal(output, &response)
+	// An error outside taskErrors can be due to the limits, the environment or a signal of the command's process.
+	if runInSender == nil || err != nil || response.Error != "" && response.ErrorIndex < 0 {
+		response, err = decodeResponse(store.workers.runTask(ctx, t.name, workerInput{store.cfg.DataDir, store.Secret, request}))
 	}
 	switch {
 	case err != nil:
@@ -104,6 +102,17 @@ func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input)
 		return result, taskError{message: response.Error}
 	}
 	return result, taskDecoder.Unmarshal(response.Result, &result)
+}
+
+// decodeResponse takes the results of a control.TaskRunner.
+func decodeResponse(output []byte, err error) (response taskResponse, _ error) {
+	if err == nil {
+		err = taskDecoder.Unmarshal(output, &response)
+	}
+	if err == nil && response.ErrorIndex >= len(taskErrors) {
+		err = fmt.Errorf("the task's response has the error index %d, expected less than %d", response.ErrorIndex, len(taskErrors))
+	}
+	return response, err
 }
 
 // hasSmallEvidence reports whether no evidence file is worth the start of a process.

@@ -243,17 +243,37 @@ func (v *Store) writeVersion(version *disclosure.Version) (*disclosure.Version, 
 	return version.MoveToFile(path)
 }
 
-// removePlaintext encrypts the evidence files of format 2, and deletes the temporary files of interrupted
-// writes. It precedes every commit, and no version of format 2 serves. The caller holds the import lock.
+// removePlaintext encrypts the evidence files of format 2, and calls removeTemporaryFiles.
+// It precedes every commit, and no version of format 2 serves. The caller holds the import lock.
 func (v *Store) removePlaintext() error {
+	return errors.Join(v.removeTemporaryFiles(), v.visitFiles(func(path string) error {
+		if !strings.HasSuffix(path, fileSuffix) {
+			return nil
+		}
+		return disclosure.EncryptFile(path, v.Secret)
+	}))
+}
+
+// removeTemporaryFiles deletes the files of interrupted writes and of abandoned tasks. The caller holds the import lock.
+func (v *Store) removeTemporaryFiles() error {
+	return v.visitFiles(func(path string) error {
+		if !IsTemporaryFile(filepath.Base(path)) {
+			return nil
+		}
+		return os.RemoveAll(path) // An abandoned task may have renamed it since the listing.
+	})
+}
+
+// IsTemporaryFile reports whether name, in the evidence directory, is that of an uncommitted version. Such a file can change despite the import lock.
+func IsTemporaryFile(name string) bool {
+	return strings.HasPrefix(name, ".") && strings.Contains(name, fileSuffix)
+}
+
+func (v *Store) visitFiles(visit func(path string) error) error {
 	directory := filepath.Dir(v.getPath(0))
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if path := filepath.Join(directory, entry.Name()); strings.HasSuffix(path, fileSuffix) {
-			err = errors.Join(err, disclosure.EncryptFile(path, v.Secret))
-		} else if strings.Contains(entry.Name(), fileSuffix) && strings.HasPrefix(entry.Name(), ".") {
-			err = errors.Join(err, os.Remove(path))
-		}
+		err = errors.Join(err, visit(filepath.Join(directory, entry.Name())))
 	}
 	return err
 }

@@ -118,7 +118,7 @@ func (w *workers) runProcess(ctx context.Context, input workerInput) ([]byte, er
 }
 
 // RunWorker runs the task that a site writes to input, and writes the result to output. When input ends, it
-// returns at once and the caller must exit, so that the worker of a killed site does not keep the import lock.
+// returns at once and the caller must exit, so that the worker of a killed site does not keep its memory.
 func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	volunteerForOOMKill()
 	var task workerInput
