@@ -340,7 +340,8 @@ type testSite struct {
 	t              testing.TB
 	runtime        node.Runtime
 	credentialsDir string
-	// streams is set before the site dials.
+	// site and streams are set before the site dials.
+	site           *site
 	streams        *streams
 	checkReadiness func() error
 	stop           func()
@@ -372,7 +373,7 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 	result := make(chan error, 1)
 	go func() {
 		result <- run(ctx, cfg, s.runtime, func(started *site) error {
-			if s.streams = started.streams; n.syncPath != nil {
+			if s.site, s.streams = started, started.streams; n.syncPath != nil {
 				started.syncPath = n.syncPath
 			}
 			if offset := n.clockOffset; offset != nil {

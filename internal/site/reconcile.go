@@ -171,7 +171,9 @@ func (s *site) stopAnswering(ctx context.Context) {
 		s.ledger.SetLimits(limits)
 		_ = s.ledger.Reserve(ctx) // the streams must close also without the store
 	}
-	s.streams.setAttachRequest(nil)
+	if ctx.Err() == nil { // Otherwise the site is stopping, and serve closes the streams after it has returned the block.
+		s.streams.setAttachRequest(nil)
+	}
 }
 
 // recoverSettings fences earlier processes, or detects a later one, and only

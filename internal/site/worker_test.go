@@ -194,6 +194,33 @@ func TestSiteAcceptsWithdrawalsWhileACommandIsStopped(t *testing.T) {
 	require.NoError(t, command.Wait())
 }
 
+func TestShutdownDuringARebuildForfeitsNothing(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.useWorkers()
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	// Cancelling only this context orders the end of the reconciliation before the rest of the shutdown.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cancelAndStart := func(start func()) {
+		cancel()
+		start()
+	}
+	require.ErrorContains(t, s.site.reconcile(ctx, func(current *control.Settings) error {
+		current.Withdrawn = []uint64{1}
+		return s.site.versions.UseWorkers(versions.WorkerOptions{Arguments: n.workerArguments}, n.network, cancelAndStart)
+	}), context.Canceled.Error())
+	s.streams.update(func() {
+		if s.streams.attachRequest == nil {
+			t.Error("the site closed its streams, expected them to stay open for the return of the block")
+		}
+	})
+	s.stop()
+	require.Equal(t, n.startSite().getBudget().Forfeited, 0)
+}
+
 func TestAttestationOpensOnlyAnEarlierVersionAndOnlyInAWorker(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
