@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"runtime/pprof"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -192,6 +193,28 @@ func TestSiteAcceptsWithdrawalsWhileACommandIsStopped(t *testing.T) {
 	n.expectPatientCount(getGroupKey(0), 37)
 	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
 	require.NoError(t, command.Wait())
+}
+
+// It is not parallel, because it reads the stacks of all goroutines.
+func TestKnownIssueStoppedImportLeavesASecondWithdrawalUnsaved(t *testing.T) {
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	defer require.Value(versions.LockImports(t.Context(), n.cfg)).Close()
+	startWithdrawal := func(pseudonym uint64) {
+		go func() {
+			_, _ = control.SendCommand(t.Context(), n.cfg, control.Command{Withdrawn: []uint64{pseudonym}})
+		}()
+	}
+	startWithdrawal(1)
+	require.WaitUntil(t, testTimeout, "the first withdrawal waits for the import lock", func() bool {
+		var stacks strings.Builder
+		require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+		return strings.Contains(stacks.String(), "versions.LockImports")
+	})
+	startWithdrawal(2)
+	time.Sleep(time.Second) // A slow machine gives the known result too.
+	require.KnownIssue(t, len(s.site.view.Load().settings.Withdrawn), 2, 1)
 }
 
 func TestShutdownDuringARebuildForfeitsNothing(t *testing.T) {
