@@ -40,5 +40,10 @@ That is one run each, and the mean did not move, so the change was dropped. It m
 | All 140 tests of the page ran twice, and their work is the browser's. | 14 s of Go's CPU time in 334 s | The detector gets seven. |
 
 `Definition.Digest` takes 2 to 8% in three packages. A cache in the vocabulary was built and dropped: a mapping's gene aliases change a copy of the vocabulary, which would have kept the old digest.
-The total CPU time of CI was not measured before or after. Each step now prints its own.
+The first whole run in stages took 28 minutes and about 14,000 CPU-seconds, on a machine that lost a third to a half of its cores and ran other work. The total before was not measured.
+It failed only in a new test of the Python client, whose remembered overload of 3 s ended within milliseconds of a call's timeout of 3 s.
+Its longest step waited 6 minutes for one test of random board lists, which has one goroutine and takes 14 s without the race detector. It now runs only without it.
+
+A model tester read the changed tests, and found these less strict: those that lost the race detector; the store's `awaitReady`, after which no test cuts the power before the end of a recovery is synced;
+a polling client whose clock omits the pauses of the test's process; three store tests on real directories, which drop no unsynced write; and `TestRowsResponseHasABoundedSize`, which no longer bounds a time.
 The coordinator's tests have no such waste. A fifth of their time is TLS handshakes.
