@@ -40,7 +40,7 @@ That is one run each, and the mean did not move, so the change was dropped. It m
 | All 140 tests of the page ran twice, and their work is the browser's. | 14 s of Go's CPU time in 334 s | The detector gets seven. |
 
 `Definition.Digest` takes 2 to 8% in three packages. A cache in the vocabulary was built and dropped: a mapping's gene aliases change a copy of the vocabulary, which would have kept the old digest.
-The first whole run in stages took 28 minutes and about 14,000 CPU-seconds, on a machine that lost a third to a half of its cores and ran other work. The total before was not measured.
+The first whole run in stages took 28 minutes and about 12,700 CPU-seconds, on a machine that lost a third to a half of its cores and ran other work. The total before was not measured.
 It failed only in a new test of the Python client, whose remembered overload of 3 s ended within milliseconds of a call's timeout of 3 s.
 Its longest step waited 6 minutes for one test of random board lists, which has one goroutine and takes 14 s without the race detector. It now runs only without it.
 
