@@ -54,7 +54,8 @@ One run of 3ab9be79 took 40 s at 200/s, with seed 341 and the case files. The st
 | 16 to 28 | 2,419 | 943 | 946 to 2,101 | a miss |
 | 28 to 40 | 2,418 | 0 | 425 to 600 | 797 to 1,379 |
 
-The misses were 24 calls that failed with HTTP 503, and 919 needless escalations. All 8,000 calls had a p50 of 503 ms and a p99 of 2,312 ms, 15.9% waited, and a query took 174 ms of CPU.
+The misses were 24 calls that failed with HTTP 503, and 919 escalations that the check calls needless. It takes the partitioned sites as running, and in its ten examples the largest missing sites were theirs or paused. The other 909 were not examined.
+All 8,000 calls had a p50 of 503 ms and a p99 of 2,312 ms, 15.9% waited, and a query took 174 ms of CPU.
 The check recomputed 1,559 answers and found no violation. None of the 119 compared answers with figures had another status or leader than with all sites. Of 70 without figures, 21 would have had them.
 
 ### A starved machine
