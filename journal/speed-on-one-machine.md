@@ -58,3 +58,12 @@ Each of 60 entries sends a query to 30 relays, so a pair exchanges under 60 quer
 ## Consultations became slower
 
 Their p99 is the deadline in all three runs, so over 1% wait that long for a site. We expected the [overlap of their steps](narrow-profiles.md) to shorten the tail, as it had on 15 sites. It shortened only the median, by 6 to 19 ms.
+
+The speed work is not the cause. f34d8ada alternated with e06f9958 on cold clusters, with the same three seeds:
+
+| build | failed calls | p50 ms | p99 ms | CPU ms |
+|---|---|---|---|---|
+| f34d8ada | 7, 0, 11 | 281, 271, 276 | 2,049, 2,049, 2,050 | 73, 67, 71 |
+| e06f9958 | 4, 0, 5 | 261, 253, 259 | 2,049, 2,049, 2,047 | 67, 59, 63 |
+
+So the tail came with method 5 and network version 5. Only 6 to 12 of the 4,000 exact answers closed at the deadline, so most of these waits should be those of a broader query or another endpoint. Which rule makes them wait was not examined.
