@@ -47,3 +47,6 @@ Its longest step waited 6 minutes for one test of random board lists, which has 
 A model tester read the changed tests, and found these less strict: those that lost the race detector; the store's `awaitReady`, after which no test cuts the power before the end of a recovery is synced;
 a polling client whose clock omits the pauses of the test's process; three store tests on real directories, which drop no unsynced write; and `TestRowsResponseHasABoundedSize`, which no longer bounds a time.
 The coordinator's tests have no such waste. A fifth of their time is TLS handshakes.
+
+A second whole run failed once in `TestOperationsInAnyOrderKeepThePromises`, with the race detector on starved cores: after a restore the site did not reply for 30 s. **The cause is not established.**
+The test sent its request once, so a stream that closed meanwhile lost it, where a relay asks again on the next stream. The test now does that too. Silence on an open stream still fails it, and the message says which it was.
