@@ -244,7 +244,7 @@ func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wi
 		return wire.ItemOffline
 	case state.isDeferred:
 		return wire.ItemShed
-	case stream.advancedAt > m.getLateTime(s, stream, now) && state.isQueued(stream):
+	case stream.getAdvanceTime(now) > m.getLateTime(s, stream, now) && state.isQueued(stream):
 		return wire.ItemShed
 	case hasHadTime(stream.unansweredSince), stream.hasTimedOut && hasHadTime(s.startedAt):
 		return wire.ItemTimeout

@@ -44,9 +44,9 @@ type siteFlow struct {
 	unansweredSince time.Duration
 	// hasTimedOut is set from the end of a silence of gather.MinSiteTimeout until the site has caught up.
 	hasTimedOut bool
-	// advancedAt is the time of the last acknowledgement that shows a queue to advance.
-	advancedAt time.Duration
-	window     requestWindow
+	// repliedAt is the time of the last reply, and advancedAt that of the last one that the site's own delay did not explain.
+	repliedAt, advancedAt time.Duration
+	window                requestWindow
 	// suspectedSince is when the site became late, or 0 if its newest reply came in time.
 	suspectedSince time.Duration
 	// minLatencies holds the lowest latency of the current second, which began at secondStartedAt, and of the previous one.
@@ -77,10 +77,28 @@ func (f *siteFlow) isSilent(now time.Duration) bool {
 	return f.unansweredSince != 0 && now-f.unansweredSince >= gather.MinSiteTimeout
 }
 
+// getQueueAge returns how long the oldest unacknowledged request had waited at time at, or 0 without one.
+func (f *siteFlow) getQueueAge(at time.Duration) time.Duration {
+	if f.lastRequestID == f.acknowledgedID {
+		return 0
+	}
+	return at - f.getRequest(f.acknowledgedID+1).sentAt
+}
+
+// getAdvanceTime returns the time of the last reply that shows a queue to advance. The replies to one round
+// have the same latency in a queue too, so the site's own delay explains them only while no later request has exceeded it.
+func (f *siteFlow) getAdvanceTime(now time.Duration) time.Duration {
+	if f.getQueueAge(now) > f.window.constantLatency+latencyTolerance {
+		return f.repliedAt
+	}
+	return f.advancedAt
+}
+
 // hasAdvancingQueue reports whether the site has a backlog, owes replies, and keeps sending.
 func (f *siteFlow) hasAdvancingQueue(now time.Duration) bool {
-	hasQueue := f.window.isActive && now < f.backlogEndsAt || f.lastLatency >= gather.MinSiteTimeout
-	return hasQueue && f.lastRequestID > f.acknowledgedID && now-f.advancedAt < gather.MinSiteTimeout
+	advancedAt := f.getAdvanceTime(now)
+	hasQueue := f.window.isActive && now < f.backlogEndsAt || max(f.lastLatency, f.getQueueAge(advancedAt)) >= gather.MinSiteTimeout
+	return hasQueue && f.lastRequestID > f.acknowledgedID && now-advancedAt < gather.MinSiteTimeout
 }
 
 // hasCredit reports whether the site may get a request that is useless after deadline. It always
@@ -127,7 +145,7 @@ func (f *siteFlow) recordRequest(scatterID uint64, position int, now time.Durati
 func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID uint64, queueingDelay time.Duration) {
 	f.retryBudget.RecordResponse()
 	f.hasTimedOut = f.hasTimedOut || f.isSilent(now)
-	f.unansweredSince = 0
+	f.unansweredSince, f.repliedAt = 0, now
 	if f.lastRequestID-requestID >= requestHistoryCount {
 		return 0, -1
 	}

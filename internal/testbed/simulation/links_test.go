@@ -159,8 +159,8 @@ func TestBacklogThatEndsBeforeTheDeadlineSavesNoEscalation(t *testing.T) {
 	require.Equal(t, len(listEscalatingSeeds(t, 9069, 9106)), 0)
 }
 
-// In these schedules a site sends through an uplink of 2,000 bytes/s, and no relay reports a backlog during the query.
-func TestKnownIssueUnreportedBacklogSavesAnEscalation(t *testing.T) {
+// In these schedules an uplink of 2,000 bytes/s delivers only the replies to one round, or only replies that have waited for the disk, during a query.
+func TestBacklogWithFewAcknowledgementsSavesNoEscalation(t *testing.T) {
 	t.Parallel()
-	require.KnownIssue(t, len(listEscalatingSeeds(t, 9029, 9238)) > 0, false, true)
+	require.Equal(t, len(listEscalatingSeeds(t, 9029, 9238)), 0)
 }
