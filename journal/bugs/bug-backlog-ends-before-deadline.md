@@ -8,5 +8,5 @@
 
 **Test.** `TestBacklogThatEndsBeforeTheDeadlineSavesNoEscalation` has two of those schedules, which fail without the fix.
 
-**Still open.** We expected this to be the only cause, and 2 of the 300 schedules still fail. In both, no relay reported a backlog during the query: in one the relays found the site unresponsive, and in the other they reported only a timeout.
-The relay's rule for an advancing queue is the next suspect. `TestKnownIssueUnreportedBacklogSavesAnEscalation` has both schedules.
+**Wrong guess.** We expected this to be the only cause, and 2 of the 300 schedules still failed. In both, no relay reported a backlog during the query: in one the relays found the site unresponsive, and in the other they reported only a timeout.
+[That was the relay's rule](bug-backlog-with-few-acknowledgements.md) for an advancing queue.

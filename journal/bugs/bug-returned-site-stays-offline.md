@@ -10,6 +10,6 @@
 
 The first version made the queries of a returning region wait one more round trip: two of 28 outage scenarios missed their p99 of 300 ms. A site without a working stream is now also planned at its region, and a new presence counts as a response.
 
-A region that has been down keeps the earlier rule for up to 5 s, because its connections return to each entry at another time.
+A region that has been down [kept the earlier rule](bug-returned-region-stays-offline.md) at first, because its connections return to each entry at another time.
 
 **Test.** `TestSiteThatReturnsBehindAFailedPathIsNotOffline` in `internal/testbed/simulation`.

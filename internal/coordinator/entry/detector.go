@@ -66,8 +66,8 @@ type peerTracker struct {
 	aliveAt time.Duration
 	// respondedAt is the time of the last response on an earlier connection.
 	respondedAt time.Duration
-	// wasDown is set from a poll in the state peerDown until one in the state peerResponding.
-	wasDown bool
+	// downAt is the last poll in the state peerDown, or 0 from one in the state peerResponding on.
+	downAt time.Duration
 }
 
 // getResponseTime returns the time of the last response or presence, or 0.
@@ -191,10 +191,12 @@ func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string,
 	respondingCount := 0
 	for _, peer := range m.peers {
 		state := m.getPeerState(peer, now)
-		peer.wasDown = state == peerDown || peer.wasDown && state == peerUnreachable
-		if state == peerResponding {
-			respondingCount++
-		} else if state == peerUnreachable && m.witnesses.HasQuorum(now) {
+		switch {
+		case state == peerResponding:
+			respondingCount, peer.downAt = respondingCount+1, 0
+		case state == peerDown:
+			peer.downAt = now
+		case m.witnesses.HasQuorum(now):
 			peer.aliveAt = now - maxVerdictDelay
 		}
 		if state != peerResponding || now < peer.watchedUntil {

@@ -78,6 +78,8 @@ type RelayConn struct {
 	unansweredSince time.Duration
 	// respondedAt is the time of the last response, and presenceAt that of the last presence.
 	respondedAt, presenceAt time.Duration
+	// closeTimesBySite holds when a presence last omitted a site that the previous one had listed.
+	closeTimesBySite map[*siteTracker]time.Duration
 	// lastScatterID is that of the last planned request. The relay numbers the gathers of all entries.
 	lastScatterID uint64
 	// wasResponsive is isResponsive when the routes were built.
@@ -144,7 +146,7 @@ func NewMachine(settings Settings, peers []Peer) *Machine {
 
 // AddRelay starts to use a connection to peer.
 func (m *Machine) AddRelay(peer Peer, sender wire.Sender) *RelayConn {
-	added := &RelayConn{Peer: peer, sender: sender}
+	added := &RelayConn{Peer: peer, sender: sender, closeTimesBySite: map[*siteTracker]time.Duration{}}
 	index, _ := slices.BinarySearchFunc(m.relays, peer.Name, compareRelayName)
 	m.relays = slices.Insert(m.relays, index, added)
 	m.updatePeerConn(peer.Name)

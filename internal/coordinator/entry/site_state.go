@@ -110,6 +110,9 @@ func (d *detector) removeStreams(relay *RelayConn, siteNames []string, now time.
 		if slices.Contains(site.workingRelays, relay) {
 			site.workedAt = max(site.workedAt, relay.getFailureTime(name, now))
 		}
+		if relay.isReachable() && !slices.Contains(relay.presence.Sites, name) {
+			relay.closeTimesBySite[site] = now
+		}
 		site.relays, site.workingRelays = slices.DeleteFunc(site.relays, isRelay), slices.DeleteFunc(site.workingRelays, isRelay)
 	}
 }
@@ -227,9 +230,14 @@ func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now 
 
 // isAwaitingSite reports whether site, which has no stream to the relay, has had no time to attach. Either the relay
 // is recovering, or the site's streams all worked until their relays went down, and are still open.
+// The end of a process closes all its streams, so they count as open only if one has outlasted the site's last stream to this relay.
 // A relay's recovery does not explain a failure that a running relay has observed.
 func (r *RelayConn) isAwaitingSite(site *siteTracker) bool {
-	isMoving := len(site.relays) > 0 && len(site.workingRelays) == len(site.relays)
+	closedAt, hasClosed := r.closeTimesBySite[site]
+	hasOutlasted := func(other *RelayConn) bool {
+		return !hasClosed || max(other.respondedAt, other.presenceAt) > closedAt+responseTimeout
+	}
+	isMoving := len(site.workingRelays) == len(site.relays) && slices.ContainsFunc(site.relays, hasOutlasted)
 	return isMoving || r.presence.IsRecovering && !site.isFailureObserved && !slices.Contains(r.presence.LostSites, site.name)
 }
 
@@ -256,11 +264,13 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 }
 
 // mayHideReturn reports whether an offline site may have attached to its region unnoticed: no relay there has responded
-// after since, and one of them has not been down since its last response.
+// after since, and one of them has not been down since its last response, or has been alive for the witnesses since then.
 func (d *detector) mayHideReturn(site *siteTracker, since, now time.Duration) bool {
 	home := d.regions[site.region].home
 	hasResponded := func(peer *peerTracker) bool { return peer.getResponseTime() >= since }
-	mayBeUp := func(peer *peerTracker) bool { return !peer.wasDown && d.getPeerState(peer, now) != peerDown }
+	mayBeUp := func(peer *peerTracker) bool {
+		return (peer.downAt == 0 || peer.aliveAt > peer.downAt) && d.getPeerState(peer, now) != peerDown
+	}
 	return !slices.ContainsFunc(home, hasResponded) && slices.ContainsFunc(home, mayBeUp)
 }
 

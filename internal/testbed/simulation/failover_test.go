@@ -200,3 +200,30 @@ func TestBriefVerdictAfterALongCutPathMakesNoSiteOffline(t *testing.T) {
 		}
 	}))
 }
+
+// The paused relay's last presence still lists the site's stream as working.
+func TestSiteThatDiesBesideAPausedCoordinatorFailsNoQuery(t *testing.T) {
+	for routeIndex := range coordinatorsPerRegion + 1 {
+		for _, delay := range []time.Duration{-300 * time.Millisecond, 0, 300 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprintf("route %d/%v", routeIndex, delay), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(*firstSeed, 3, datasetCount, nil)
+				site, paused := c.hospitals[0].node, c.hospitals[0].routes[routeIndex]
+				var responses []*response
+				require.NoError(t, c.runScenario(func(driver *task) {
+					driver.sleep(6 * time.Second)
+					site.hadFault, paused.hadFault = true, true
+					c.schedule(time.Second, func() { paused.setPaused(true) })
+					c.schedule(time.Second+delay, site.killProcess)
+					entries := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool { return node == paused })
+					for index := range 60 {
+						responses = append(responses, c.submitQuery(entries[index%len(entries)], c.newQuery(rareIndex)))
+						driver.sleep(70 * time.Millisecond)
+					}
+					c.waitForResults(driver)
+				}))
+				requireNoFailure(t, responses, responses[0].sentAt+time.Second)
+			})
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -23,28 +22,10 @@ func TestFaultModelStarvedRegionCountsAsDown(t *testing.T) {
 	require.ErrorContains(t, violation, "escalates only for lack of healthy sites")
 }
 
-// The site's region has been down, so the entry keeps the site offline for 5 s without a response from there.
-func TestKnownIssueReturnedRegionBehindAFailedPathStaysOffline(t *testing.T) {
+// Until the witnesses' verdict is certain, the entry cannot tell a failed path from a connection that is about to resume.
+func TestKnownIssueResumedRegionBehindAFailedPathIsOffline(t *testing.T) {
 	t.Parallel()
-	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
-	violation := c.runScenario(func(driver *task) {
-		driver.sleep(4 * time.Second)
-		for _, h := range c.listRegionHosts(0) {
-			h.killProcess()
-		}
-		driver.sleep(8 * time.Second)
-		c.setPathCut(0, 1, true)
-		for _, h := range c.listRegionHosts(0) {
-			h.startProcess()
-		}
-		driver.sleep(3 * time.Second)
-		c.submitQuery(c.findCoordinator("r001-c0"), c.newQuery(rareIndex))
-		driver.sleep(queryTimeout)
-	})
-	if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
-		t.Fatal(violation)
-	}
-	require.KnownIssue(t, violation != nil, false, true)
+	require.KnownIssue(t, findLastNeedlessEscalation(t, findOutageKind("pause")) > 0, false, true)
 }
 
 // The standby stream of a needed site goes to the third coordinator, so the healthy site has no route until it dials another.

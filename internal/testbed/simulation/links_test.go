@@ -105,6 +105,45 @@ func TestSiteThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
 	}
 }
 
+// findLastNeedlessEscalation returns the longest time after a region's return at which an entry
+// without a path to it saves an escalation, although another entry has figures, or 0.
+func findLastNeedlessEscalation(t *testing.T, kind outageKind) (delay time.Duration) {
+	const interval = 250 * time.Millisecond
+	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
+	o := &outage{cluster: c, kind: kind}
+	var cutResults, controlResults []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		o.scheduleSteps(c.listRegionHosts(0), 0, 8*time.Second)
+		c.sendLoad(driver, *outageRate, o.endsAt-interval, o.listAffectedCoordinators()...)
+		c.setPathCut(0, 1, true)
+		driver.sleep(interval)
+		for range 24 {
+			cutResults = append(cutResults, c.submitQuery(c.findCoordinator("r001-c0"), c.newQuery(rareIndex)))
+			controlResults = append(controlResults, c.submitQuery(c.findCoordinator("r002-c0"), c.newQuery(rareIndex)))
+			driver.sleep(interval)
+		}
+		c.waitForResults(driver)
+	}))
+	hasFigures := func(result *response) bool { return result.err == nil && result.record.Decision.HasFigures() }
+	require.Equal(t, hasFigures(controlResults[len(controlResults)-1]), true)
+	for index, result := range cutResults {
+		if result.err == nil && !hasFigures(result) && hasFigures(controlResults[index]) {
+			delay = time.Duration(index) * interval
+		}
+	}
+	return delay
+}
+
+func TestRegionThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
+	t.Parallel()
+	for _, kind := range outageKinds {
+		if delay := findLastNeedlessEscalation(t, kind); delay >= 2*time.Second {
+			t.Errorf("%s: an escalation was saved %v after the return, expected none from 2s on", kind.name, delay)
+		}
+	}
+}
+
 func TestEntriesWithoutTheStoreAreReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(*firstSeed, 5, datasetCount, nil)
