@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -75,6 +76,10 @@ func (s *server) forwardRequest(w http.ResponseWriter, authorized *caller) {
 		return
 	}
 	response, err := s.awaitEntry(authorized, body)
+	// A 503 promises that the submission can no longer be saved. A closed connection promises nothing, as after a crash.
+	if errors.Is(err, mesh.ErrAbandoned) && request.Method != http.MethodGet {
+		panic(http.ErrAbortHandler)
+	}
 	if err != nil {
 		s.convertError(markUnavailable(err)).write(w)
 		return

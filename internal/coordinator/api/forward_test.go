@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -15,19 +16,20 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// repeatingForwarder passes each request to entry twice, as after a lost response. Without an entry it fails.
+// repeatingForwarder passes each request to entry twice, as after a lost response. Without an entry it fails, with err if that is set.
 type repeatingForwarder struct {
 	entry       *Handler
 	transitTime time.Duration
 	requests    []mesh.Request
 	response    mesh.Response
+	err         error
 }
 
 func (*repeatingForwarder) ShouldForward() bool { return true }
 
 func (f *repeatingForwarder) Forward(request mesh.Request, onResult func(mesh.Response, error)) func() {
 	if f.requests = append(f.requests, request); f.entry == nil {
-		onResult(mesh.Response{}, mesh.ErrNoResponse)
+		onResult(mesh.Response{}, cmp.Or(f.err, mesh.ErrNoResponse))
 		return func() {}
 	}
 	for range 2 {
@@ -74,6 +76,15 @@ func TestForwardedRequestsKeepTheirErrors(t *testing.T) {
 	require.Equal(t, forwarder.response.IsRetryable, true)
 	forwarder.entry = nil
 	f.expect(http.StatusServiceUnavailable, f.gateway, postQuery, formatQuery("q3", "V600E"), "no entry responded")
+}
+
+// After a 503, a 404 would promise that the query will not be saved.
+func TestAbandonedSubmissionGetsNoResponse(t *testing.T) {
+	f, forwarder := newForwardingFixture(t, config.Network{})
+	forwarder.entry, forwarder.err = nil, mesh.ErrAbandoned
+	f.expect(http.StatusServiceUnavailable, f.clinician, "GET /v1/session", "", "cut off")
+	defer func() { require.Equal[any](t, recover(), http.ErrAbortHandler) }()
+	f.expect(http.StatusServiceUnavailable, f.gateway, postQuery, formatQuery("q1", "V600E"))
 }
 
 func TestForwardedQueryEndsBeforeItsCoordinatorGivesUp(t *testing.T) {

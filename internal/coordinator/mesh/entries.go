@@ -29,6 +29,11 @@ type entryTable struct {
 	// conns is in the order of their opening.
 	conns         []*entryConn
 	lastRequestID uint64
+	cutOffCheck
+}
+
+func (t *entryTable) recordMessage(source *entryConn, now time.Duration) {
+	source.dueAt, t.heardAt = now+source.getSilenceTimeout(), now
 }
 
 // entryConn is a connection from an entry.
@@ -111,7 +116,7 @@ func (n *Node) receiveStatus(source *entryConn, payload []byte) error {
 		offset = max(offset, source.clockOffset-maxClockDrift)
 	}
 	source.status, source.clockOffset = status, offset
-	source.dueAt = now + source.getSilenceTimeout()
+	n.entries.recordMessage(source, now)
 	return nil
 }
 

@@ -16,8 +16,12 @@ const (
 	maxAttemptCount = 4
 )
 
-// ErrNoResponse is the result of a request to which no entry has responded by its deadline.
-var ErrNoResponse = errors.New("no entry responded to this coordinator in time")
+var (
+	// ErrNoResponse is the result of a request to which no entry has responded, and on which none still works.
+	ErrNoResponse = errors.New("no entry responded to this coordinator in time")
+	// ErrAbandoned is the result of a request on which an entry may still work, until the timeout.
+	ErrAbandoned = errors.New("this coordinator is cut off: neither a quorum of store nodes nor any entry responds to it")
+)
 
 // Request is an idempotent request for an entry.
 type Request struct {
@@ -39,12 +43,15 @@ type forwardedRequest struct {
 	attempts []*entryConn
 	// failure is the last retryable response, or nil.
 	failure *Response
+	// silentCheckCount counts the consecutive checks that have found the entries silent.
+	silentCheckCount int
 }
 
 // Forward sends request to an entry, and to another if that one falls silent, reports a fault or fails it early. Unless cancel is called,
 // onResult runs once, by the end of the timeout. It must not block or call the node.
 //
 // A failure is reported only when no entry can still be working on the request. An entry without a response may be, until the timeout.
+// The exception is ErrAbandoned, with which a coordinator that is cut off leaves its client the time to try another.
 func (n *Node) Forward(request Request, onResult func(Response, error)) (cancel func()) {
 	table := &n.entries
 	table.mutex.Lock()
@@ -62,6 +69,9 @@ func (n *Node) Forward(request Request, onResult func(Response, error)) (cancel 
 // runChecks advances request now, and at intervals until it ends. The caller holds the mutex.
 func (n *Node) runChecks(request *forwardedRequest) {
 	n.advanceRequest(request)
+	if request.onResult != nil && n.checkCutOff(request) {
+		request.abandon()
+	}
 	if request.onResult == nil {
 		return
 	}
@@ -128,7 +138,7 @@ func (n *Node) receiveResponse(source *entryConn, payload []byte) error {
 		return nil
 	}
 	delete(source.open, response.ID)
-	source.dueAt = n.GetTime() + source.getSilenceTimeout()
+	n.entries.recordMessage(source, n.GetTime())
 	if response.IsRetryable {
 		request.failure = &response.Response
 		n.advanceRequest(request)
@@ -154,6 +164,16 @@ func (r *forwardedRequest) fail() {
 	} else {
 		r.onResult(Response{}, ErrNoResponse)
 	}
+	r.end()
+}
+
+// abandon ends the request without waiting for its open attempts.
+func (r *forwardedRequest) abandon() {
+	if !slices.ContainsFunc(r.attempts, func(conn *entryConn) bool { return conn.open[r.id] != nil }) {
+		r.fail()
+		return
+	}
+	r.onResult(Response{}, ErrAbandoned)
 	r.end()
 }
 

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -133,5 +135,34 @@ func TestLossOfEveryEntryCostsOnlyTime(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Clients still reach the coordinator. Its requests end in time for a retry, and a failure other than ErrAbandoned is final.
+func TestCutOffForwarderEndsItsRequestsWithinOneSecond(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 5, datasetCount, nil)
+	c.network.Entries = []string{"r000-c1", "r002-c1", "r004-c1"}
+	forwarder := c.findCoordinator("r003-c0")
+	var responses []*response
+	var cutAt time.Duration
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		for index := range 200 {
+			if index == 50 {
+				forwarder.hadFault, forwarder.partitionID, cutAt = true, 1, c.now
+			}
+			responses = append(responses, c.submitQuery(forwarder, c.newQuery(0)))
+			driver.sleep(20 * time.Millisecond)
+		}
+		c.waitForResults(driver)
+	}))
+	for _, result := range responses {
+		if delay := result.endedAt - max(result.sentAt, cutAt); delay > time.Second {
+			t.Errorf("%s ended after %v, expected at most 1s", result.queryID, delay)
+		}
+		if result.sentAt < cutAt && result.err != nil && !errors.Is(result.err, mesh.ErrAbandoned) {
+			t.Errorf("%s reached an entry and failed with %q, expected %q", result.queryID, result.err, mesh.ErrAbandoned)
+		}
 	}
 }
