@@ -57,7 +57,7 @@ Runs at 400 sites and further seeds found three more. Each has a test in the sim
 | Queries waited up to 2 s for sites that were still paused after their coordinators had resumed. | Each coordinator's outdated presence lasts about 1.2 s, and two in turn exceeded the 2 s that were allowed. | Each returning relay gets those 2 s. |
 | A query that began just before a site attached took a further round trip, or got 503. | The site was offline at the start, and online at the first survey. | A site that was offline at any time of a query stays so for it. This replaces the rule in the table above, which began at the first survey. |
 
-**Kept.** A site that resumes just as a wait ends has a backlog, so the query gets 503, as promised for any needed site with one. That was 5 of 28,800 calls, whose hedges were answered.
+**Kept at first, and [fixed later](bugs/bug-site-resumes-as-the-wait-ends.md).** A site that resumes just as a wait ends has a backlog, so the query gets 503, as promised for any needed site with one. That was 5 of 28,800 calls, whose hedges were answered.
 Counting it as late would save an escalation where the retry gives figures.
 
 ## On real processes

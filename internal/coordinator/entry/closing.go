@@ -48,11 +48,13 @@ type survey struct {
 
 func (s *survey) isFirstRound() bool { return !s.isExpired && s.surveyedAt < s.firstRoundEndsAt }
 
+// statusGraceDivisor leaves the save at least half of its quarter of the timeout.
+const statusGraceDivisor = 8
+
 // getStatusGrace returns how long after its deadline a query with timeout awaits a verdict on its shed sites.
-// The save keeps at least half of its quarter of the timeout.
 func (s *survey) getStatusGrace(timeout time.Duration) time.Duration {
 	if s.expectsVerdict {
-		return timeout / 8
+		return timeout / statusGraceDivisor
 	}
 	return 0
 }

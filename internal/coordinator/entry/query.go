@@ -64,6 +64,8 @@ type scatter struct {
 	isWaiting bool
 	// hasSecondRequests is set once a site has been asked again for a packet that it withheld.
 	hasSecondRequests bool
+	// hasAskedResumedSites is set once askResumedSites has sent a request.
+	hasAskedResumedSites bool
 	// isOverdue is set if the planned relays should all have responded by the last survey.
 	isOverdue bool
 	// needsStragglers is set once a decision has failed to end the first round early.
@@ -187,7 +189,7 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent.sentAt = now
 	// The final statuses arrive just before the query's deadline.
 	remaining := q.getDeadline() - now - sent.relay.getRoundTrip() - gather.RetransmissionGrace
-	if q.hasSecondRequests { // The need for one can show at the deadline, and its reply then arrives in the status grace.
+	if q.hasSecondRequests || q.hasAskedResumedSites { // The need for one can show at the deadline, and its reply then arrives in the status grace.
 		remaining = max(remaining, MinFirstRound)
 	}
 	m.sendGather(sent.plan, &wire.Gather{

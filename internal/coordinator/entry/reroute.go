@@ -168,6 +168,31 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 	}
 }
 
+// askResumedSites repeats the request to each site that was unresponsive during q, and that a relay has then reported as shed. It reports whether there is any.
+// Such a site has just resumed, and its reply follows within the status grace. It does so once, because a lasting backlog needs a 503.
+func (m *Machine) askResumedSites(q *Query, now time.Duration) bool {
+	if q.hasAskedResumedSites || !q.hasTimeForLateSites() || now+MinFirstRound >= q.getDeadline()+q.Timeout/statusGraceDivisor {
+		return false
+	}
+	var plans []*plan
+	for index, site := range q.routes.roster.Sites {
+		if q.sites[index].replyNumber != 0 || !q.routes.streams[index].wasUnresponsiveSince(q.startedAt) {
+			continue
+		}
+		for sent, status := range q.listRequests(index) {
+			if status == wire.ItemShed && sent.relay.isResponsive(now) {
+				plans, _ = addToPlans(plans, sent.relay, wire.SlotSingleUse, index, site)
+				break
+			}
+		}
+	}
+	q.hasAskedResumedSites = len(plans) > 0
+	for _, plan := range plans {
+		m.sendExtraRequest(q, plan, now)
+	}
+	return q.hasAskedResumedSites
+}
+
 // sendExtraRequest asks for the replies of the sites of a single-use plan.
 func (m *Machine) sendExtraRequest(q *Query, plan *plan, now time.Duration) {
 	if q.extraPaths == nil {
@@ -176,7 +201,12 @@ func (m *Machine) sendExtraRequest(q *Query, plan *plan, now time.Duration) {
 	for position, siteIndex := range plan.siteIndexes {
 		q.extraPaths[siteIndex] = append(q.extraPaths[siteIndex], path{len(q.requests), position})
 	}
-	q.requests = append(q.requests, request{plan: plan})
+	// A relay retries a request for which the site lacks credit only in this mode, and rerouteSites sets it only before the deadline.
+	mode := wire.ModeFirstRound
+	if now+MinFirstRound >= q.getDeadline() {
+		mode = wire.ModeWait
+	}
+	q.requests = append(q.requests, request{plan: plan, mode: mode})
 	m.sendRequest(q, len(q.requests)-1, now)
 }
 

@@ -53,6 +53,8 @@ type siteTracker struct {
 	recoveredAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it. Afterwards it is when that state ended.
 	offlineUntil time.Duration
+	// resumedAt is when a relay last reported a new or resumed stream.
+	resumedAt time.Duration
 	// backloggedAt is when a relay last replaced a report of the site's backlog, or 0.
 	backloggedAt time.Duration
 }
@@ -95,7 +97,7 @@ func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, hasRetu
 			isNewStream = !previous.HasWorkingStream(name)
 		}
 		if isNewStream {
-			site.offlineUntil = min(site.offlineUntil, now)
+			site.offlineUntil, site.resumedAt = min(site.offlineUntil, now), now
 		} else if hasReturned && now < site.offlineUntil {
 			site.offlineUntil = now + stalePresenceTime
 		}
@@ -141,6 +143,11 @@ func (s *siteTracker) getMinIncarnation() uint64 {
 // hasWorkingStream reports whether the state is siteOnline.
 func (s *siteTracker) hasWorkingStream(now time.Duration) bool {
 	return slices.ContainsFunc(s.workingRelays, func(relay *RelayConn) bool { return relay.isResponding(now) })
+}
+
+// wasUnresponsiveSince reports whether one of the site's streams is unresponsive, or has started to work after since.
+func (s *siteTracker) wasUnresponsiveSince(since time.Duration) bool {
+	return len(s.workingRelays) < len(s.relays) || s.resumedAt > since
 }
 
 // hasBacklog reports whether a relay hears the site work through a queue. All its streams share that queue.

@@ -89,6 +89,8 @@ func (m *Machine) tryClose(q *Query, sites *survey, now time.Duration) Progress 
 	switch statusDeadline := deadline + sites.getStatusGrace(q.Timeout); {
 	case closedBy != "" && !decision.ShedCouldChangeResult && !lacksBound:
 		return Progress{ClosedBy: closedBy}
+	case (sites.isExpired || !sites.canChange) && m.askResumedSites(q, now):
+		return Progress{WakeAt: nextCheckAt}
 	case sites.isExpired && sites.surveyedAt < statusDeadline:
 		return Progress{WakeAt: min(statusDeadline, nextCheckAt)}
 	case sites.isExpired || !sites.canChange && !lacksBound:

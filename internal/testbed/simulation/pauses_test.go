@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -153,4 +154,32 @@ func TestKnownIssueOutageMakesQueriesWaitForPausedSites(t *testing.T) {
 	t.Parallel()
 	run := runPausedOutage(t, findOutageKind("pause"), failedRegionIndex)
 	require.KnownIssue(t, checkOutageLatency(t, append(run.needing, run.others...)) != nil, false, true)
+}
+
+// The site replays one profile at once, and its first release of the other waits for the disk. Some deadlines fall into that time.
+func TestSiteThatResumesAsTheWaitEndsFailsNoQuery(t *testing.T) {
+	for name, tuning := range map[string]config.RelayTuning{"two paths": {}, "one path": {SecondPathRate: new(0.0)}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			c.tuning = tuning
+			site := c.hospitals[0].node
+			var responses []*response
+			require.NoError(t, c.runScenario(func(driver *task) {
+				driver.sleep(4 * time.Second)
+				c.submitQuery(c.coordinators[0], c.newQuery(0))
+				c.waitForResults(driver)
+				site.hadFault, site.extraSyncTime = true, 60*time.Millisecond
+				site.setPaused(true)
+				c.schedule(2300*time.Millisecond, func() { site.setPaused(false) })
+				for range 300 {
+					q := c.newQuery(drawChoice(c.simulator, 0, rareIndex))
+					responses = append(responses, c.submitQuery(drawChoice(c.simulator, c.coordinators...), q))
+					driver.sleep(10 * time.Millisecond)
+				}
+				c.waitForResults(driver)
+			}))
+			requireNoFailure(t, responses, responses[0].sentAt)
+		})
+	}
 }
