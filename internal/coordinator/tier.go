@@ -29,12 +29,12 @@ func (s *services) pollMesh() {
 // hasNetworkView reports whether entry.GetStatus shows which sites are online.
 func (s *services) hasNetworkView() bool { return s.mesh.IsEntry() && !s.mesh.ShouldForward() }
 
-// isOverloaded reports whether the coordinator that would take a query is overloaded.
+// isOverloaded reports whether the coordinator that would take a query has no capacity for a hedge.
 func (s *services) isOverloaded() bool {
 	if s.mesh.ShouldForward() {
 		return s.mesh.AreEntriesOverloaded()
 	}
-	return s.entry.IsOverloaded()
+	return s.entry.IsOverloaded() || s.mesh.GetHealth().HasManySlowQueries
 }
 
 // drainForwarded returns once the other coordinators' requests have ended, or after drainTimeout.

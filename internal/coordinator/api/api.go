@@ -48,7 +48,7 @@ type Options struct {
 	Metrics   prometheus.Registerer
 	// GetOrFence is Backend.Get, but after its ErrNotFound no submission that has ended can still be saved.
 	GetOrFence func(ctx context.Context, queryID string) (*answer.Record, error)
-	// IsOverloaded reports whether Backend is queueing or refusing queries.
+	// IsOverloaded reports whether Backend is queueing or refusing queries, or would be if clients hedged the slow ones.
 	IsOverloaded func() bool
 	// CheckSettings returns an error while Network is outdated. Every operation then fails.
 	CheckSettings func() error

@@ -35,7 +35,7 @@ func (m *Machine) isJudgingSites(now time.Duration) bool {
 // GetHealth returns what other coordinators need to choose an entry. storeDelay is the age of the oldest unanswered read of the store.
 func (m *Machine) GetHealth(storeDelay, now time.Duration) mesh.Health {
 	return mesh.Health{
-		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now), WakeUpDelay: m.wakeUpDelay.getMean(now),
+		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now), HasManySlowQueries: m.hasManySlowQueries(now), WakeUpDelay: m.wakeUpDelay.getMean(now),
 		IsRecovering: m.isJudgingSites(now) || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay,
 	}
 }

@@ -206,12 +206,19 @@ func (n *Node) CheckEntries() error {
 // HasAllEntries reports whether as many entries respond as the topology has.
 func (n *Node) HasAllEntries() bool { return len(n.ListEntries()) >= n.topology.Load().entryCount }
 
-// AreEntriesOverloaded reports whether every usable entry is overloaded.
+// AreEntriesOverloaded reports whether every usable entry is overloaded, or at least half have many slow queries.
 func (n *Node) AreEntriesOverloaded() bool {
 	n.entries.mutex.Lock()
 	defer n.entries.mutex.Unlock()
 	usable := n.entries.listUsable(n.topology.Load(), n.GetTime())
-	return len(usable) > 0 && !slices.ContainsFunc(usable, func(conn *entryConn) bool { return !conn.status.IsOverloaded })
+	slowCount := 0
+	for _, conn := range usable {
+		if conn.status.HasManySlowQueries {
+			slowCount++
+		}
+	}
+	areAllOverloaded := !slices.ContainsFunc(usable, func(conn *entryConn) bool { return !conn.status.IsOverloaded })
+	return len(usable) > 0 && (areAllOverloaded || 2*slowCount >= len(usable))
 }
 
 // ShouldForward reports whether a request that needs an entry must go through Forward.

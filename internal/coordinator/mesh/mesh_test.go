@@ -169,3 +169,14 @@ func TestConfiguringEntriesStartsTheTierWithoutAGap(t *testing.T) {
 	n.requireEntries(t, testEntries)
 	require.Equal(t, n.countConns(), 3*2*16+13*2)
 }
+
+func TestEntriesCountAsOverloadedOnceHalfHaveManySlowQueries(t *testing.T) {
+	n := newTieredNetwork()
+	for slowCount, name := range testEntries {
+		require.Equal(t, n.findNode("r1-c0").AreEntriesOverloaded(), slowCount >= 2)
+		n.findNode(name).health.HasManySlowQueries = true
+		n.runFor(time.Second)
+	}
+	// Another entry would be as slow, so the requests stay at the nearest.
+	requireResult(t, n.forward("r1-c0"), "r0-c1", 4*testStep)
+}

@@ -143,6 +143,9 @@ func (n *Node) Poll(health Health) {
 	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, n.topology.Load(), now)
 }
 
+// GetHealth returns the argument of the latest Poll.
+func (n *Node) GetHealth() Health { return *n.health.Load() }
+
 // updateRole reports whether the node needs other links than before.
 func (n *Node) updateRole(now time.Duration) (isChanged bool) {
 	topology := n.topology.Load()

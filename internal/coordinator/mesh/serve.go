@@ -21,6 +21,8 @@ const (
 // Health is what a coordinator tells those that may forward requests to it.
 type Health struct {
 	IsReady, IsOverloaded bool
+	// HasManySlowQueries is set while a hedge for each of its slow queries would overload the network.
+	HasManySlowQueries bool `cbor:",omitempty"`
 	// IsRecovering is set while its queries may wait or fail, because it lacks the store or cannot tell yet which sites are offline.
 	IsRecovering bool
 	// WakeUpDelay is the mean time for which its queries have recently waited for a processor at each step, or 0 if that is unknown.
