@@ -13,7 +13,7 @@ type meshPeers struct{ node *mesh.Node }
 func (p meshPeers) ListConnected() []string { return p.node.ListEntries() }
 
 func (p meshPeers) IsReady(ctx context.Context, name string) (isReady bool) {
-	err := p.node.Call(ctx, name, wire.KindCheckFollowUpWorker, nil, &isReady)
+	err := p.node.Call(ctx, name, wire.KindCheckCurrentFollowUpWorker, nil, &isReady)
 	return err == nil && isReady
 }
 

@@ -82,7 +82,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.limiter.SurrenderLease(recall), nil
 	case kind == wire.KindStandbyLease && s.limiter != nil && wire.Unmarshal(payload, &standby) == nil:
 		return s.limiter.ServeStandby(standby), nil
-	case kind == wire.KindCheckFollowUpWorker && s.checkAPI != nil:
+	case (kind == wire.KindCheckFollowUpWorker || kind == wire.KindCheckCurrentFollowUpWorker) && s.checkAPI != nil:
 		return s.canSaveFollowUps() && !s.entry.HasHiddenSites(), nil
 	case kind == wire.KindPollAttestations && wire.Unmarshal(payload, &poll) == nil:
 		return s.attestationRelay.ServePoll(poll), nil

@@ -46,6 +46,25 @@ func TestReturnOfTheHolderSavesOneLinkedAnswer(t *testing.T) {
 	})
 }
 
+// The earlier release takes every event of another kind than "c" for an opening.
+func TestEarlierReleaseSeesNoFollowUpWhoseProfileItWouldMisread(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		n.submitQuery("plain", true)
+		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries",
+			`{"query_id": "adjuvant", "follow_up": true, "profile": {"cancer_type": "LUAD", "prior_therapies": ["adjuvant carboplatin"]}}`)
+		var openedIDs []string
+		for _, name := range require.Value(n.store.ListIndex(t.Context(), "follow-up/log/", 10)) {
+			if fields := strings.Split(name, "/"); fields[4] != "c" {
+				openedIDs = append(openedIDs, fields[5])
+			}
+		}
+		require.Equal(t, strings.Join(openedIDs, " "), "plain")
+		n.setAbsence(evidence.ReasonNone, 0)
+		time.Sleep(time.Minute)
+		n.expectAttemptCount(2, 2)
+	})
+}
+
 func TestUnchangedEscalationSaysThatItNowHasFigures(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, n *network) {
 		for index := range n.sites {
@@ -355,7 +374,7 @@ func TestRepeatedRequestIsWrittenAgainUnderItsFirstGrant(t *testing.T) {
 		n.submitQuery("q", true)
 		store := &writeCounter{Client: n.store}
 		authenticator := require.Value(auth.NewAuthenticator(t.Context(), n.store, "other", "", nil, slog.New(slog.DiscardHandler)))
-		service := followup.Service{Store: store, Backend: n, Authenticator: authenticator, GetTime: time.Now}
+		service := followup.Service{Store: store, Backend: n, Authenticator: authenticator, GetDefinitions: n.definitions.Load, GetTime: time.Now}
 		synctest.Wait()
 		state := require.Value(service.AddRequest(t.Context(), require.Value(n.Get(t.Context(), "q")), auth.Grant{}))
 		require.Equal(t, state.State, client.FollowUpPending)

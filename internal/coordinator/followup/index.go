@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -26,6 +27,7 @@ import (
 //	follow-up/request/EXACT_ID/SUFFIX/REQUESTER_DIGEST/GRANT   a request
 //	follow-up/request/EXACT_ID/SUFFIX/ended/CAUSE              its end without an answer
 //	follow-up/log/SHARD/REVERSED_TIME/KIND/QUERY_ID            an event, for the shard's worker; newest first
+//	follow-up/log/SHARD/REVERSED_TIME/c/QUERY_ID/o             an opening that the earlier release reads as the close of an unknown id
 const (
 	requestPrefix = "follow-up/request/"
 	logPrefix     = "follow-up/log/"
@@ -41,6 +43,8 @@ const (
 
 	eventOpened = 'o'
 	eventClosed = 'c'
+	// hiddenOpeningSuffix cannot end a query id.
+	hiddenOpeningSuffix = "/o"
 )
 
 // request is the stored request of one follow-up.
@@ -78,7 +82,19 @@ func hashRequester(requester string) string {
 func (s *Service) ListRequestNames(first *answer.Record, grant auth.Grant) []string {
 	queryID, encodedGrant := first.Inputs.QueryID, base64.RawURLEncoding.EncodeToString(wire.Marshal(grant))
 	entry := requestEntry{queryID, hashRequester(first.Inputs.Requester), encodedGrant}
-	return []string{entry.formatName(), s.formatEventName(eventOpened, queryID)}
+	if s.hasOnlyTherapyNames(first.Inputs.Profile.PriorTherapies) {
+		return []string{entry.formatName(), s.formatEventName(eventOpened, queryID)}
+	}
+	// A worker of the earlier release would read a name such as "adjuvant carboplatin" as a failed class, and ask for another patient.
+	return []string{entry.formatName(), s.formatEventName(eventClosed, queryID) + hiddenOpeningSuffix}
+}
+
+// hasOnlyTherapyNames reports whether each of names is one of the network's therapies.
+func (s *Service) hasOnlyTherapyNames(names []string) bool {
+	therapies := s.GetDefinitions().Active.Therapies
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(therapies, func(therapy eligibility.Therapy) bool { return therapy.Name == name })
+	})
 }
 
 func (s *Service) endRequest(ctx context.Context, first *answer.Record, cause string) error {
@@ -179,6 +195,9 @@ func (s *Service) listEvents(ctx context.Context, shardIndex int, since time.Tim
 			_, err := fmt.Sscanf(name[len(prefix):], "%x/%c/%s", &reversedMillis, &listed.kind, &listed.queryID)
 			if err != nil {
 				return nil, fmt.Errorf("index name %q: %w", name, err)
+			}
+			if queryID, isOpening := strings.CutSuffix(listed.queryID, hiddenOpeningSuffix); isOpening {
+				listed.kind, listed.queryID = eventOpened, queryID
 			}
 			listed.time = time.UnixMilli(math.MaxInt64 - reversedMillis)
 			if listed.time.Before(since) {

@@ -34,6 +34,8 @@ const (
 	KindSurrenderLease
 	// KindCheckFollowUpWorker is a call from the entry: no request, with whether the callee completes its share of the follow-ups.
 	KindCheckFollowUpWorker
+	// KindCheckCurrentFollowUpWorker is the same call. The earlier release refuses it, and cannot complete every follow-up.
+	KindCheckCurrentFollowUpWorker
 )
 
 // AdmitRequest asks a coordinator to count a profile against a requester's limits.
