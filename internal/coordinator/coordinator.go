@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/receipts"
+	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/node"
@@ -58,6 +59,9 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	parts.receipts = receipts.Start(connectionContext, store, runtime.Logger)
 	if settings.DataDir != "" {
 		parts.relay.GetHolder().CacheDirectory = filepath.Join(settings.DataDir, "catalogs")
+		if err := parts.relay.LoadPauses(filepath.Join(settings.DataDir, relay.PausesFileName)); err != nil {
+			return err
+		}
 	}
 	runtime.Admin.HandleFunc("GET /readyz/catalogs", parts.serveCatalogState)
 	backend, saveDiagnostics := parts.startDiagnostics(connectionContext, wrapBackend(parts.entry, store, parts.mirror), store, runtime)

@@ -116,9 +116,9 @@ func (s *site) checkCommand(command *control.Command) error {
 }
 
 // executePause stops every packet before it touches the disk or the store. A command
-// that only pauses succeeds once either of them holds the pause.
+// that only pauses succeeds once the store or a coordinator holds the pause.
 func (s *site) executePause(ctx context.Context, command *control.Command, action string) error {
-	pauseCount := s.pause.requestCount.Add(1)
+	stamp, pauseCount := s.newPauseStamp(), s.pause.requestCount.Add(1)
 	s.updateServedMode()
 	waitForMarker := s.startTask("sync the pause marker", pauseTimeout, s.pause.syncMarker)
 	unlogged, _ := s.recordChange(command.Actor, action) // a failing disk must not prevent a pause
@@ -136,12 +136,21 @@ func (s *site) executePause(ctx context.Context, command *control.Command, actio
 		return s.reconcileWithRetries(ctx, func(current *control.Settings) error { return command.ApplyTo(current, s.cfg) })
 	})()
 	markerErr := waitForMarker()
-	isDurable := markerErr == nil || s.pause.savedCount.Load() >= pauseCount
+	isDurable := err == nil || s.pause.savedCount.Load() >= pauseCount
+	var copyErr error
+	if !isDurable && !errors.Is(err, ledger.ErrFenced) {
+		copyErr = s.streams.savePauseAtCoordinators(ctx, stamp)
+		isDurable = copyErr == nil && markerErr == nil || s.pause.savedCount.Load() >= pauseCount
+	}
 	if !isDurable && errors.Is(err, context.DeadlineExceeded) {
 		isDurable = s.savePauseAlone(ctx) == nil
 	}
-	if err == nil || isDurable && command.IsOnlyPause() && !errors.Is(err, ledger.ErrFenced) {
+	switch {
+	case err == nil, isDurable && command.IsOnlyPause() && !errors.Is(err, ledger.ErrFenced):
 		return nil
+	case copyErr != nil && markerErr == nil && command.IsOnlyPause():
+		return fmt.Errorf("the site is paused, also after a restart, but neither the store nor a coordinator has a copy, so a rollback of this host "+
+			"would end the pause; repeat the command when the network is reachable: %w", copyErr)
 	}
 	return fmt.Errorf("this process sends no more packets, but the command is incomplete; repeat it: %w", errors.Join(err, markerErr))
 }

@@ -132,6 +132,7 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 	require.NoError(n.t, err)
 	endpoint := n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleCoordinator, Name: name, Region: "home"})
 	siteRelay := relay.New(relay.Options{Store: n.store, Definition: testDefinition(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+	require.NoError(n.t, siteRelay.LoadPauses(filepath.Join(n.t.TempDir(), relay.PausesFileName)))
 	ctx := n.t.Context()
 	var server sync.WaitGroup
 	n.t.Cleanup(server.Wait)

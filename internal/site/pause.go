@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
@@ -19,6 +20,11 @@ type localPause struct {
 	paths []string
 	// requestCount counts the pauses, and savedCount those that the store has confirmed.
 	requestCount, savedCount atomic.Uint64
+	// stamp is that of the last pause that this process has requested or received.
+	stamp atomic.Int64
+	// relayedMutex guards relayedStamp, the highest one that a coordinator has reported.
+	relayedMutex sync.Mutex
+	relayedStamp int64
 	// fileMutex orders the marker's creation and removal. It is held across fsync.
 	fileMutex sync.Mutex
 	// unloggedAction is nil, or a pause whose audit row data_dir could not take. The markers then hold it, and are otherwise empty.
@@ -48,12 +54,22 @@ func loadLocalPause(cfg *config.Site) (*localPause, error) {
 
 func (p *localPause) isPending() bool { return p.savedCount.Load() < p.requestCount.Load() }
 
+// raiseStamp makes p.stamp at least stamp, and returns it.
+func (p *localPause) raiseStamp(stamp int64) int64 {
+	for {
+		if previous := p.stamp.Load(); previous >= stamp || p.stamp.CompareAndSwap(previous, stamp) {
+			return max(previous, stamp)
+		}
+	}
+}
+
 // applyTo pauses the site in current.
 func (p *localPause) applyTo(current *control.Settings) {
 	if current.Mode != control.ModeLeft {
 		current.Mode = control.ModePaused
 	}
-	_ = current.AddUnloggedAction(p.unloggedAction.Load()) // A pause needs no room for its row.
+	current.PauseStamp = max(current.PauseStamp+1, p.stamp.Load(), time.Now().UnixMicro()) // A marker has no stamp.
+	_ = current.AddUnloggedAction(p.unloggedAction.Load())                                 // A pause needs no room for its row.
 }
 
 // syncMarker makes the marker files exist exactly if a pause is pending.

@@ -111,7 +111,7 @@ func copyBothDirectories(t *testing.T) (_ *testNetwork, startOnCopies func()) {
 	}
 }
 
-func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.T) {
+func TestPauseAfterACleanShutdownSurvivesOldCopiesOfBothDirectories(t *testing.T) {
 	t.Parallel()
 	n, startOnCopies := copyBothDirectories(t)
 	s := n.startSite()
@@ -119,14 +119,56 @@ func TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown(t *testing.
 	s.stop()
 	n.store.SetFailure(errors.New("no quorum"))
 	s = n.launchSite(n.cfg, nil)
-	require.WaitUntil(t, testTimeout, "the site accepts commands", func() bool {
+	require.WaitUntil(t, testTimeout, "the site accepts commands and has a stream", func() bool {
 		_, err := control.SendCommand(t.Context(), n.cfg, control.Command{IsReadOnly: true})
-		return err == nil
+		return err == nil && len(s.streams.listOpen()) > 0
 	})
 	n.sendCommand(control.Command{Mode: control.ModePaused})
 	s.crash()
 	startOnCopies()
-	require.KnownIssue(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, true, false)
+	n.expectPausedReply()
+}
+
+// The copy of the running site equals the disk after a crash, so only the coordinators show the pause.
+func TestPauseSurvivesACopyFromTheSameRunUntilTheSiteIsEnabled(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	n.sendCommand(control.Command{})
+	snapshot := t.TempDir()
+	for _, name := range []string{datadir.HeadFileName, datadir.SettingsFileName} {
+		require.NoError(t, os.Link(filepath.Join(n.cfg.DataDir, name), filepath.Join(snapshot, name)))
+	}
+	require.NoError(t, os.CopyFS(filepath.Join(snapshot, datadir.EvidenceDirectoryName), os.DirFS(filepath.Join(n.cfg.DataDir, datadir.EvidenceDirectoryName))))
+	n.store.SetFailure(errors.New("no quorum"))
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	s.crash()
+	n.restoreSnapshot(snapshot)
+	n.store.SetFailure(nil)
+	s = n.launchSite(n.cfg, nil)
+	s.waitUntilAttached()
+	n.expectPausedReply()
+
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	s.stop()
+	n.restoreSnapshot(snapshot)
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+}
+
+func TestPauseWithoutACopyOutsideTheHostHoldsAndIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	s.setBlocked(true, "c0", "c1", "c2", "c3")
+	_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused})
+	require.ErrorContains(t, err, "neither the store nor a coordinator has a copy")
+	s.stop()
+	n.launchSite(n.cfg, nil).waitUntilAttached()
+	n.expectPausedReply()
+	n.sendCommand(control.Command{Mode: control.ModePaused})
 }
 
 func TestPauseWithoutTheStoreSurvivesOldCopiesOfBothDirectories(t *testing.T) {

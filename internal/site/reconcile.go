@@ -260,6 +260,7 @@ func (s *site) applySettings(current control.Settings) {
 	s.settings = current
 	s.ledger.SetLimits(current.ComputeLimits(s.cfg))
 	previous := s.view.Swap(&siteView{&current, s.view.Load().err})
+	s.receivePauseStamp(0)
 	s.updateServedMode()
 	if warnings := current.ListPolicyWarnings(s.cfg); len(warnings) > 0 && previous.settings == nil {
 		s.logger.Warn("the configuration would weaken the policy", "warnings", warnings)

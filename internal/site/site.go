@@ -179,7 +179,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
-		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile, onCall: s.handleCall,
+		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile, onCall: s.handleCall, onPauseStamp: s.receivePauseStamp,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
 	audited := &auditedJournal{Journal: journal, auditLog: auditLog, pacer: &s.commitPacer, totalSyncTime: &s.totalSyncTime}

@@ -57,6 +57,8 @@ type streams struct {
 	// onMismatch reports that a coordinator's view of the registration differs from the site's.
 	onMismatch func()
 	onCall     func(ctx context.Context, call transport.Call, payload []byte)
+	// onPauseStamp takes the result of a wire.KindReadPause.
+	onPauseStamp func(stamp int64)
 	// isOffRoster is set while the site has left or has published nothing.
 	isOffRoster atomic.Bool
 	// contactTime is the start of the last store call that succeeded, or nil.
@@ -151,6 +153,10 @@ func (s *streams) attach(ctx context.Context, opened *stream) {
 		<-opened.conn.Done()
 		cancelCalls()
 	}()
+	if err := s.readPauseStamp(ctx, opened); err != nil {
+		opened.conn.Close(err)
+		return
+	}
 	// A process that resumed from a memory snapshot needs new streams, so it reads its budget
 	// before it gets a request. At a start, that read overlaps the registration.
 	isVerified := s.waitUntil(opened.conn.Done(), func() bool { return s.isBudgetAcquired }) && s.responder.ledger.Verify(ctx) == nil

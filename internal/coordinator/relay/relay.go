@@ -47,6 +47,7 @@ type Relay struct {
 	startedAt        time.Time
 	// uploadSlot is full while a catalog part is being saved.
 	uploadSlot chan struct{}
+	pauses     pauseStamps
 	// StartRecovery sets needsRecovery for the next holder of the lock, and signals runRecoveries.
 	needsRecovery  atomic.Bool
 	recoverySignal chan struct{}

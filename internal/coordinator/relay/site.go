@@ -57,6 +57,10 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				call.Respond(nil)
 				return
 			}
+			if call.Kind == wire.KindReadPause {
+				call.Respond(wire.Marshal(r.pauses.getStamp(conn.Peer().Name)))
+				return
+			}
 			if call.Kind == wire.KindStopping {
 				r.machine.RecordStopping(conn.Peer().Name, r.lock())
 				r.unlock()
@@ -93,6 +97,9 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 // serveSiteCall saves one catalog part at a time. More would queue on the connections to
 // the store until every call times out; see journal/catalog-loading.md.
 func (r *Relay) serveSiteCall(ctx context.Context, calls *SiteCalls, kind transport.Kind, payload []byte) (any, error) {
+	if kind == wire.KindSavePause {
+		return nil, r.pauses.saveStamp(calls.Site.Name, payload)
+	}
 	recordCall := func(record func(siteName string, now time.Duration)) {
 		now := r.lock()
 		defer r.unlock()

@@ -47,6 +47,10 @@ const (
 	KindLoading
 	// KindStopping is a call, without request or result, from a site that is about to stop. A coordinator of network version 4 fails it.
 	KindStopping
+	// KindSavePause is a call from a site that is paused while the store is unreachable: the pause's stamp as an int64, without result.
+	KindSavePause
+	// KindReadPause is a call from the site: no request, with its highest saved stamp or 0 as result. A coordinator of network version 4 fails both calls.
+	KindReadPause
 )
 
 // DefinitionID is the start of a profile.Definition's digest.

@@ -74,6 +74,8 @@ type Settings struct {
 	HasPauseWitness bool `cbor:",omitempty"`
 	// WitnessCount is at most the count in that file, unless credentials_dir has gone back.
 	WitnessCount uint64 `cbor:",omitempty"`
+	// PauseStamp is at least the stamp of every pause that Mode has applied. A stamp is a time in Unix microseconds, raised so that it never repeats.
+	PauseStamp int64 `cbor:",omitempty"`
 	// IsGrowthConfirmed says that the officer has confirmed that the default limit rises with each imported patient.
 	IsGrowthConfirmed bool      `cbor:",omitempty"`
 	Allowance         Allowance `cbor:",omitzero"`
