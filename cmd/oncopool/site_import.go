@@ -57,8 +57,9 @@ func init() {
 		options.Path = arguments[0]
 		options.OnStage = func(name string) {
 			bar.Describe(name)
-			stageCount++
-			if stageCount > 1 {
+			if stageCount++; name == versions.FirstImportStage {
+				stageCount = 1
+			} else {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
 		}

@@ -114,7 +114,10 @@ func listFaultedOperations() map[string]faultedOperation {
 	return map[string]faultedOperation{
 		"import": importCases, "import while paused": importCases.after(pauseSite), "import while stopped": importCases.after(stopSite),
 		"pause": newModeCommand(control.ModePaused), "leave": newModeCommand(control.ModeLeft), "enable": newModeCommand(control.ModeEnabled).after(pauseSite),
-		"pause without the store": newModeCommand(control.ModePaused).after(func(f *faultTrial) { f.store.SetFailure(errors.New("no quorum")) }),
+		"pause without the store": newModeCommand(control.ModePaused).after(func(f *faultTrial) {
+			f.store.SetFailure(errors.New("no quorum"))
+			f.arePausesLost.Store(true)
+		}),
 		"budget":                  newFaultedCommand(control.Command{BudgetLimit: new(uint64(30))}, func(status control.Status, _ int32) bool { return status.Budget.Limit == 30 }),
 		"deny":                    newFaultedCommand(control.Command{Denied: []string{"north"}}, func(status control.Status, _ int32) bool { return len(status.DeniedRequesters) == 1 }),
 		"floor":                   newFaultedCommand(control.Command{Floor: new(4)}, func(status control.Status, _ int32) bool { return status.Floor == 4 }),

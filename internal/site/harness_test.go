@@ -93,7 +93,8 @@ type testNetwork struct {
 	// clockOffset, if set, is added to the wall clock of the sites that start later.
 	clockOffset *atomic.Int64
 	// workerArguments, if set, starts a worker for every task of the sites that start later.
-	workerArguments []string
+	workerArguments      []string
+	workerSilenceTimeout time.Duration
 	// maySiteFail accepts an error of Run, after which launchSite can return nil.
 	maySiteFail bool
 	// output holds every payload and log line that the site emitted.
@@ -105,6 +106,8 @@ type testNetwork struct {
 	sendByRequestID             sync.Map
 	lastRequestID               atomic.Uint64
 	deferralCount, loadingCount atomic.Int64
+	// arePausesLost makes every coordinator report no pause, as after the loss of its disk.
+	arePausesLost atomic.Bool
 	// interceptCall, if set, decides whether and when the relay executes a call.
 	interceptCall atomic.Pointer[func(coordinator string, call transport.Call, payload []byte, execute func())]
 }
@@ -148,7 +151,9 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 					n.conns[name] = conn
 					n.mutex.Unlock()
 				}
-				if intercept := n.interceptCall.Load(); intercept != nil {
+				if call.Kind == wire.KindReadPause && n.arePausesLost.Load() {
+					call.Respond(wire.Marshal(0))
+				} else if intercept := n.interceptCall.Load(); intercept != nil {
 					payload = bytes.Clone(payload)
 					(*intercept)(name, call, payload, func() { relayCall(call, payload) })
 				} else {
@@ -384,7 +389,7 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 				started.getUptime = func() time.Duration { return time.Duration(uptime.Load()) }
 			}
 			if n.workerArguments != nil {
-				return started.versions.UseWorkers(versions.WorkerOptions{Arguments: n.workerArguments}, n.network, runAtLowPriority)
+				return started.versions.UseWorkers(versions.WorkerOptions{Arguments: n.workerArguments, SilenceTimeout: n.workerSilenceTimeout}, n.network, runAtLowPriority)
 			}
 			return nil
 		})

@@ -250,7 +250,7 @@ func TestPageServesTLSAndPausesWithoutTheStore(t *testing.T) {
 		t.Fatalf("got cookies %v and:\n%s", cookies, body)
 	}
 	statusCode, body := c.sendRequest(http.MethodPost, "/pause", url.Values{"csrf_token": {csrfTokenPattern.FindStringSubmatch(body)[1]}})
-	if mode := n.sendCommand(control.Command{IsReadOnly: true}).Mode; statusCode != http.StatusOK || mode != control.ModePaused {
+	if mode := n.sendCommand(control.Command{IsReadOnly: true}).Mode; statusCode != http.StatusUnprocessableEntity || mode != control.ModePaused || !strings.Contains(body, "the site is paused, also after a restart") {
 		t.Errorf("got %d in mode %s:\n%s", statusCode, mode, body)
 	}
 }

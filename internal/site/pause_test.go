@@ -23,6 +23,7 @@ func (n *testNetwork) expectPausedReply() {
 func TestPauseWithoutTheStoreSurvivesACrashAndARestore(t *testing.T) {
 	t.Parallel()
 	n, backupPath := newTestNetwork(t), filepath.Join(t.TempDir(), "backup")
+	n.arePausesLost.Store(true)
 	n.importCases(formatCases(40))
 	s := n.startSite()
 	n.expectPatientCount(getGroupKey(0), 40)
@@ -64,6 +65,7 @@ func TestPauseTakesEffectWhileTheDiskIsBlocked(t *testing.T) {
 // isPausedAfterLostDataDirectory pauses a site without the store, and restores its data_dir from an earlier backup.
 func isPausedAfterLostDataDirectory(t *testing.T, areCredentialsLost bool) bool {
 	n := newTestNetwork(t)
+	n.arePausesLost.Store(true)
 	n.cfg.CredentialsDir = t.TempDir()
 	n.importCases(formatCases(40))
 	s := n.startSite()
@@ -175,6 +177,7 @@ func TestPauseWithoutTheStoreSurvivesOldCopiesOfBothDirectories(t *testing.T) {
 	t.Parallel()
 	for _, isPaused := range []bool{false, true} {
 		n, startOnCopies := copyBothDirectories(t)
+		n.arePausesLost.Store(true)
 		s := n.startSite()
 		if n.sendCommand(control.Command{}); isPaused {
 			n.store.SetFailure(errors.New("no quorum"))

@@ -46,10 +46,10 @@ func (s *site) requestReconcile() {
 func (s *site) runReconciliations(ctx context.Context) {
 	s.reconcileMutex.Lock()
 	// The load overlaps the first dial, and yields to the running nodes of a shared host. reconcile repeats it and reports an error.
-	loadContext, endLoad := context.WithTimeout(ctx, maxReportedLoadTime)
+	loadContext, endLoad := context.WithTimeout(ctx, workerDeferralTimeout)
+	defer endLoad()
 	go s.streams.reportLoading(loadContext)
 	runAtLowPriority(func() {
-		defer endLoad()
 		_ = s.loadHead()
 		if s.ownsProcess {
 			hugepages.CollapseHeap()
@@ -60,7 +60,11 @@ func (s *site) runReconciliations(ctx context.Context) {
 	var lastWarning string
 	for {
 		delay := reconcileInterval/2 + rand.N(reconcileInterval)
-		if err := s.reconcile(ctx, nil); err != nil && !errors.Is(err, node.ErrNeedsOperator) {
+		err := s.reconcile(ctx, nil)
+		if !isUnanswered(err) && !isRebuildDelayed(err) { // The reports also cover the rebuilds of a start.
+			endLoad()
+		}
+		if err != nil && !errors.Is(err, node.ErrNeedsOperator) {
 			delay = backoff.NextDelay()
 		} else {
 			backoff.Reset()
@@ -138,9 +142,14 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	return err
 }
 
-// isAwaitingWorker reports whether err is the failure of a worker, for which the site has not yet deferred requests for workerDeferralTimeout.
+// isRebuildDelayed reports whether another process has failed a rebuild that the site retries.
+func isRebuildDelayed(err error) bool {
+	return errors.Is(err, versions.ErrWorkerFailed) || errors.Is(err, versions.ErrImportLocked)
+}
+
+// isAwaitingWorker reports whether isRebuildDelayed holds, and the site has not yet deferred requests for workerDeferralTimeout.
 func (s *site) isAwaitingWorker(err error) bool {
-	if !errors.Is(err, versions.ErrWorkerFailed) {
+	if !isRebuildDelayed(err) {
 		return false
 	}
 	if s.workerFailedAt.IsZero() {

@@ -202,7 +202,7 @@ func (s *site) prepareVersion(ctx context.Context, restoreID uint64) (err error)
 	if s.nextVersionErr, err = s.rebuildVersions(ctx); err != nil {
 		return err
 	}
-	// A rebuild can wait for an import, and a pause is confirmed without waiting for the rebuild.
+	// A pause is confirmed without waiting for the rebuild.
 	if err := errors.Join(s.saveLocalPause(ctx), s.syncHead(ctx)); err != nil {
 		return err
 	}

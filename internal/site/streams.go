@@ -21,8 +21,8 @@ const (
 	// uploadTimeout ends a call that carries a catalog or the settings.
 	uploadTimeout = 10 * time.Second
 	maxRetryDelay = 2 * time.Second
-	// A load that ends within loadReportInterval is not reported. After maxReportedLoadTime the disk counts as failed.
-	loadReportInterval, maxReportedLoadTime = 500 * time.Millisecond, time.Minute
+	// A load that ends within loadReportInterval is not reported.
+	loadReportInterval = 500 * time.Millisecond
 )
 
 var errNoCoordinator = errors.New("no coordinator is reachable")
@@ -209,7 +209,7 @@ func (s *streams) setAttachRequest(request *wire.AttachRequest) {
 	})
 }
 
-// reportLoading repeats wire.KindLoading on every open stream until ctx is done, so that no answer is saved without a site that is about to attach.
+// reportLoading repeats wire.KindLoading on every open stream until ctx is done or the site attaches, so that no answer is saved without a site that is about to attach.
 func (s *streams) reportLoading(ctx context.Context) {
 	for ticks := time.Tick(loadReportInterval); ; {
 		select {
@@ -217,9 +217,13 @@ func (s *streams) reportLoading(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		for _, opened := range s.listOpen() {
-			_ = opened.conn.Send(wire.KindLoading) // A closed stream is dialed again.
+		s.mutex.Lock() // No report may follow a wire.KindAttach.
+		for _, opened := range s.open {
+			if s.attachRequest == nil {
+				_ = opened.conn.Send(wire.KindLoading) // A closed stream is dialed again.
+			}
 		}
+		s.mutex.Unlock()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
-	"runtime/pprof"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +24,8 @@ import (
 const (
 	workerArgument          = "run-worker"
 	stoppingCommandArgument = "run-stopping-command"
+	// stopMessage, as the content of the file of useWorkers, makes a worker stop itself.
+	stopMessage = "stop"
 )
 
 // exitIfStoppingCommand changes the floor of the site in os.Args[2], if a test has started this binary for that. The process stops itself at its first task.
@@ -47,7 +48,11 @@ func exitIfWorker() {
 		return
 	}
 	var err error
-	if message, readErr := os.ReadFile(os.Args[2]); readErr == nil {
+	if message, readErr := os.ReadFile(os.Args[2]); string(message) == stopMessage {
+		require.Value(0, syscall.Setpgid(0, 0)) // The kernel sends SIGHUP to a process group that is orphaned while a member is stopped.
+		err = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+		time.Sleep(testTimeout)
+	} else if readErr == nil {
 		err = fmt.Errorf("%s", message)
 	} else {
 		err = versions.RunWorker(context.Background(), os.Stdin, os.Stdout)
@@ -195,26 +200,19 @@ func TestSiteAcceptsWithdrawalsWhileACommandIsStopped(t *testing.T) {
 	require.NoError(t, command.Wait())
 }
 
-// It is not parallel, because it reads the stacks of all goroutines.
-func TestKnownIssueStoppedImportLeavesASecondWithdrawalUnsaved(t *testing.T) {
+func TestSiteReplacesAStoppedWorker(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t)
+	n.useWorkers()
+	n.workerSilenceTimeout = 2 * time.Second
 	n.importCases(formatCases(40))
-	s := n.startSite()
-	defer require.Value(versions.LockImports(t.Context(), n.cfg)).Close()
-	startWithdrawal := func(pseudonym uint64) {
-		go func() {
-			_, _ = control.SendCommand(t.Context(), n.cfg, control.Command{Withdrawn: []uint64{pseudonym}})
-		}()
-	}
-	startWithdrawal(1)
-	require.WaitUntil(t, testTimeout, "the first withdrawal waits for the import lock", func() bool {
-		var stacks strings.Builder
-		require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
-		return strings.Contains(stacks.String(), "versions.LockImports")
-	})
-	startWithdrawal(2)
-	time.Sleep(time.Second) // A slow machine gives the known result too.
-	require.KnownIssue(t, len(s.site.view.Load().settings.Withdrawn), 2, 1)
+	n.startSite()
+	messagePath := n.workerArguments[1]
+	require.NoError(t, os.WriteFile(messagePath, []byte(stopMessage), 0o600))
+	_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Floor: new(41)})
+	require.ErrorContains(t, err, control.ErrTaskTimeout.Error())
+	require.NoError(t, os.Remove(messagePath))
+	require.WaitUntil(t, 2*testTimeout, "another worker has applied the floor", func() bool { return n.readRegistration().EvidenceVersion == 2 })
 }
 
 func TestShutdownDuringARebuildForfeitsNothing(t *testing.T) {

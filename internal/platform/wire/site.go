@@ -42,7 +42,7 @@ const (
 	// KindPing is a call from the site, without request or result, that does not involve the store.
 	// A coordinator of network version 2 fails it, which shows a round trip too.
 	KindPing
-	// KindLoading is an empty message that a starting site repeats while it loads its evidence. The relay reports it among
+	// KindLoading is an empty message that a starting site repeats while it loads or rebuilds its evidence. The relay reports it among
 	// Presence.DelayedSites if that closely follows a KindStopping.
 	KindLoading
 	// KindStopping is a call, without request or result, from a site that is about to stop. A coordinator of network version 4 fails it.

@@ -46,12 +46,17 @@ func deriveBackupKey(cfg *config.Site) (encryption.Key, error) {
 // Backup writes the site's evidence versions, ledger, audit log and settings to path, encrypted
 // with its secret, and returns the newest version's number. The site may be running.
 // It refuses a data_dir that is known to be outdated. readStored, if set, runs unless a running site has read the settings.
-func Backup(ctx context.Context, cfg *config.Site, path string, readStored versions.SettingsReader) (uint64, error) {
-	lock, err := versions.LockImports(ctx, cfg)
-	if err != nil {
-		return 0, err
-	}
-	defer lock.Close()
+func Backup(ctx context.Context, cfg *config.Site, path string, readStored versions.SettingsReader) (number uint64, _ error) {
+	err := versions.RepeatAfterRebuild(ctx, func() error {
+		return versions.RunLocked(ctx, cfg, func(snapshot *versions.HeadSnapshot) (err error) {
+			number, err = writeBackup(ctx, cfg, snapshot, path, readStored)
+			return err
+		})
+	})
+	return number, err
+}
+
+func writeBackup(ctx context.Context, cfg *config.Site, snapshot *versions.HeadSnapshot, path string, readStored versions.SettingsReader) (uint64, error) {
 	number, err := checkDataDirectory(cfg)
 	if err != nil {
 		return 0, err
@@ -66,7 +71,13 @@ func Backup(ctx context.Context, cfg *config.Site, path string, readStored versi
 	if err := checkCurrent(ctx, cfg, path, readStored); err != nil {
 		return 0, err
 	}
-	if err := durable.WriteStream(path, func(output io.Writer) error { return writeEncryptedArchive(ctx, cfg, output) }); err != nil {
+	err = durable.WriteStream(path, func(output io.Writer) error {
+		if err := writeEncryptedArchive(ctx, cfg, output); err != nil {
+			return err
+		}
+		return snapshot.RunIfCurrent(ctx, func() error { return nil }) // After a rebuild the copied head and files may not match.
+	})
+	if err != nil {
 		return 0, err
 	}
 	// A full or read-only data_dir must not fail its backup. The backup then seems older than it is.

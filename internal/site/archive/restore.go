@@ -56,6 +56,11 @@ func restoreArchive(ctx context.Context, cfg *config.Site, archive fs.FS, path s
 		return report, fmt.Errorf("stop the site before a restore: %w", err)
 	}
 	defer nodeLock.Close()
+	commandLock, err := versions.LockCommands(ctx, cfg)
+	if err != nil {
+		return report, err
+	}
+	defer commandLock.Close()
 	importLock, err := versions.LockImports(ctx, cfg)
 	if err != nil {
 		return report, err

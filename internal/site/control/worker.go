@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,11 +26,18 @@ const (
 )
 
 var (
-	errTaskRefused   = errors.New("the command's sender could not run the task")
-	errSenderTimeout = errors.New("the command's sender is stopped or too slow")
+	errTaskRefused = errors.New("the process could not run the task")
+	// ErrTaskTimeout means that a process has exceeded its TaskTimeouts.
+	ErrTaskTimeout = errors.New("the process that runs the task is stopped or too slow")
 )
 
-// taskMessage is what a sender writes after a commandResult with a Task. Its zero value is a heartbeat.
+// TaskTimeouts bounds the wait for another process's task.
+type TaskTimeouts struct {
+	// Silence is the time without a heartbeat, and Total that of the whole task.
+	Silence, Total time.Duration
+}
+
+// taskMessage is what a process writes after it has received a task. Its zero value is a heartbeat.
 type taskMessage struct {
 	IsDone bool `json:",omitempty"`
 	// Output is nil if the TaskRunner returned an error.
@@ -69,12 +77,12 @@ func exchangeCommand(ctx context.Context, conn net.Conn, command Command) (comma
 		if err := decoder.Decode(&result); err != nil || result.Task == nil || run == nil {
 			return result, err
 		}
-		go answerTask(ctx, conn, run, result.Task) // A pause has its result before its tasks end.
+		go AnswerTask(ctx, conn, run, result.Task) // A pause has its result before its tasks end.
 	}
 }
 
-// answerTask writes heartbeats to conn while run executes task, and then its output. After a failed write the site runs the task itself.
-func answerTask(ctx context.Context, conn net.Conn, run TaskRunner, task []byte) {
+// AnswerTask writes heartbeats to conn while run executes task, and then its output. After a failed write the site runs the task itself.
+func AnswerTask(ctx context.Context, conn io.Writer, run TaskRunner, task []byte) {
 	outputs := make(chan []byte, 1)
 	go func() {
 		output, err := run(ctx, task)
@@ -117,26 +125,28 @@ func (s *senderRunner) runTask(ctx context.Context, task []byte) (output []byte,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err == nil {
-		output, s.err = s.awaitOutput(ctx, task)
+		sendTask := func() error { return json.NewEncoder(s.conn).Encode(commandResult{Task: task}) }
+		output, s.err = AwaitTaskOutput(ctx, TaskTimeouts{maxMissedHeartbeatCount * heartbeatInterval, senderTaskTimeout}, sendTask, s.decoder)
 	}
 	return output, s.err
 }
 
-func (s *senderRunner) awaitOutput(ctx context.Context, task []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, senderTaskTimeout, errSenderTimeout)
+// AwaitTaskOutput calls sendTask, and returns the output that AnswerTask writes to the input of decoder. After an error the caller must close that input.
+func AwaitTaskOutput(ctx context.Context, timeouts TaskTimeouts, sendTask func() error, decoder *json.Decoder) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeouts.Total, ErrTaskTimeout)
 	defer cancel()
 	var missedCount atomic.Int32
 	var message taskMessage
 	result := make(chan error, 1)
-	go func() { // It ends with conn at the latest. The write too can block on a stopped sender.
-		err := json.NewEncoder(s.conn).Encode(commandResult{Task: task})
+	go func() { // The write too can block on a stopped process.
+		err := sendTask()
 		for err == nil && !message.IsDone {
-			err = s.decoder.Decode(&message)
+			err = decoder.Decode(&message)
 			missedCount.Store(0)
 		}
 		result <- err
 	}()
-	for ; missedCount.Load() < maxMissedHeartbeatCount; missedCount.Add(1) {
+	for ; time.Duration(missedCount.Load())*heartbeatInterval < timeouts.Silence; missedCount.Add(1) {
 		select {
 		case err := <-result:
 			if err != nil || message.Output == nil {
@@ -148,5 +158,5 @@ func (s *senderRunner) awaitOutput(ctx context.Context, task []byte) ([]byte, er
 		case <-time.After(heartbeatInterval):
 		}
 	}
-	return nil, errSenderTimeout
+	return nil, ErrTaskTimeout
 }

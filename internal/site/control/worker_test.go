@@ -34,7 +34,7 @@ func TestOutputOfAnInterruptedTaskIsNoResult(t *testing.T) {
 }
 
 func TestSiteWaitsForARunningSenderUntilTheTimeout(t *testing.T) {
-	for duration, expectedErr := range map[time.Duration]error{senderTaskTimeout - time.Second: nil, 24 * time.Hour: errSenderTimeout} {
+	for duration, expectedErr := range map[time.Duration]error{senderTaskTimeout - time.Second: nil, 24 * time.Hour: ErrTaskTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			runInSender, _ := connectSender(t, func(ctx context.Context, task []byte) ([]byte, error) {
 				select {
@@ -54,12 +54,12 @@ func TestSiteAbandonsAStoppedSenderAndIgnoresItsLateOutput(t *testing.T) {
 		runInSender, senderConn := connectSender(t, nil)
 		start := time.Now()
 		_, err := runInSender(t.Context(), []byte("first"))
-		require.Equal(t, err, errSenderTimeout)
+		require.Equal(t, err, ErrTaskTimeout)
 
 		require.NoError(t, json.NewDecoder(senderConn).Decode(new(commandResult)))
 		require.NoError(t, json.NewEncoder(senderConn).Encode(taskMessage{IsDone: true, Output: []byte("first")}))
 		_, err = runInSender(t.Context(), []byte("second"))
-		require.Equal(t, err, errSenderTimeout)
+		require.Equal(t, err, ErrTaskTimeout)
 		require.Equal(t, time.Since(start), maxMissedHeartbeatCount*heartbeatInterval)
 	})
 }

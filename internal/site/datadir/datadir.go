@@ -21,6 +21,7 @@ const (
 	CheckpointFileName    = "checkpoint.cbor"
 	HeadFileName          = "head.cbor"
 	ImportLockFileName    = "import.lock"
+	CommandLockFileName   = "command.lock"
 	HoldLockFileName      = "hold.lock"
 	HeadLockFileName      = "head.lock"
 	SettingsFileName      = "settings.cbor"

@@ -11,7 +11,7 @@ import (
 // archiveSuperseded archives the versions that precede the last published import, so that the guard's history is on the disk only
 // once. No build can start from them: a refused import restarts from the published version, and the rebuild log from the last import.
 func (v *Store) archiveSuperseded(ctx context.Context) error {
-	lock, err := LockImports(ctx, v.cfg)
+	lock, err := LockCommands(ctx, v.cfg)
 	if err != nil {
 		return err
 	}

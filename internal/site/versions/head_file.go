@@ -12,32 +12,41 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
-	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 // updateHeadFile calls update with the path and content of the head's file, or nil content if there is none. Its lock is
-// apart from that of LockImports, so that a site can publish one import during the next, or during a backup.
+// apart from that of LockImports, so that a site can publish a version while another process holds that one.
 func (v *Store) updateHeadFile(ctx context.Context, update func(path string, content []byte) error) error {
 	lock := flock.New(filepath.Join(v.cfg.DataDir, datadir.HeadLockFileName))
 	if _, err := lock.TryLockContext(ctx, time.Millisecond); err != nil {
 		return err
 	}
 	defer lock.Close()
-	path := filepath.Join(v.cfg.DataDir, datadir.HeadFileName)
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	content, err := readHeadFile(v.cfg)
+	if err != nil {
 		return err
 	}
-	return update(path, content)
+	return update(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), content)
 }
 
-// writeHead is the second step of commit. stored is the result of writeVersion. If only the sync after the rename fails, it puts the previous head back.
-func (v *Store) writeHead(head Head, name control.VersionName, stored *disclosure.Version, rules control.BuildRules) (*Loaded, error) {
-	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), rules
-	return &Loaded{Version: stored, Head: head}, v.updateHeadFile(context.Background(), func(path string, previous []byte) error {
+// readHeadFile returns nil if there is no head.
+func readHeadFile(cfg *config.Site) ([]byte, error) {
+	content, err := os.ReadFile(filepath.Join(cfg.DataDir, datadir.HeadFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// writeHead commits staged, after placeStaged, and returns its head. If only the sync after the rename fails, it puts the previous head back.
+func (v *Store) writeHead(staged *stagedVersion) (Head, error) {
+	head := staged.Head
+	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), staged.Name), staged.Rules
+	return head, v.updateHeadFile(context.Background(), func(path string, previous []byte) error {
 		err := datadir.WriteStateFile(path, head)
 		if !errors.Is(err, durable.ErrUnsynced) {
 			return err

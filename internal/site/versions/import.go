@@ -2,12 +2,9 @@ package versions
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -55,7 +52,7 @@ type ImportOptions struct {
 	OnExportRead func(*importer.Result, *definition.Definition) error
 	// ConfirmationFlags names the flags that override a check, for the audit export.
 	ConfirmationFlags []string
-	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
+	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins. A further attempt begins with FirstImportStage.
 	OnStage func(name string)
 	// OnGuardRun, if set, is called by each run of the guard before it decides anything. The run that prunes the
 	// history comes first. If the site sends a new packet, Import cancels its ctx, and starts one that does not.
@@ -66,8 +63,12 @@ type ImportOptions struct {
 	ReadStoredSettings SettingsReader
 }
 
-// ImportStageCount is the number of stages of a complete Import.
-const ImportStageCount = 4
+const (
+	// ImportStageCount is the number of stages of a complete Import.
+	ImportStageCount = 4
+	// FirstImportStage is the name of the first one.
+	FirstImportStage = "reading the export"
+)
 
 // ImportReport describes the version that Import built.
 type ImportReport struct {
@@ -92,10 +93,25 @@ type ImportReport struct {
 // registers and serves it before Import returns, and a stopped one when it
 // starts. After an error the previous version stays in use, after ErrUnregistered until the site reaches the store. The report is not
 // nil for that error, or if only a confirmation is missing. configured applies until the site has read a definition from the store.
-func Import(ctx context.Context, cfg *config.Site, configured *definition.Definition, options ImportOptions) (*ImportReport, error) {
+// It starts again if the site rebuilds its evidence meanwhile.
+func Import(ctx context.Context, cfg *config.Site, configured *definition.Definition, options ImportOptions) (report *ImportReport, _ error) {
 	if options.OnStage == nil {
 		options.OnStage = func(string) {}
 	}
+	attempt := func() (err error) {
+		report, err = attemptImport(ctx, cfg, configured, options)
+		return err
+	}
+	var err error
+	if info, statErr := os.Stat(options.Path); statErr == nil && !info.Mode().IsRegular() && !info.IsDir() { // A pipe cannot be read again.
+		err = attempt()
+	} else {
+		err = RepeatAfterRebuild(ctx, attempt)
+	}
+	return report, err
+}
+
+func attemptImport(ctx context.Context, cfg *config.Site, configured *definition.Definition, options ImportOptions) (*ImportReport, error) {
 	set, err := readDefinitions(cfg, configured)
 	if err == nil && !set.State.Next.IsZero() && !options.IsDryRun {
 		// The network may have switched before a relay has told the site. A stopped site leaves the copy as it is.
@@ -109,7 +125,7 @@ func Import(ctx context.Context, cfg *config.Site, configured *definition.Defini
 	if err != nil {
 		return nil, err
 	}
-	options.OnStage("reading the export")
+	options.OnStage(FirstImportStage)
 	options.Reader.Definition = set.Active.Definition
 	export, err := importer.Read(options.Path, options.Reader)
 	if err != nil {
@@ -165,7 +181,7 @@ func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, 
 	return nil
 }
 
-func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions, hasOneDefinition bool) (*ImportReport, error) {
+func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions, hasOneDefinition bool) (report *ImportReport, _ error) {
 	// A pruned version holds the site's first releases until it is served, so the site must be able to
 	// publish without a second build. The command precedes the lock because it can start a rebuild.
 	status, statusErr := control.SendCommand(ctx, versions.cfg, control.Command{IsReadOnly: options.IsDryRun})
@@ -175,17 +191,21 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if isRunning := statusErr == nil || status.Mode != ""; isRunning && status.EvidenceFormat < disclosure.FileFormat && !options.IsDryRun {
 		return nil, errors.New("the running site is an earlier release, which cannot read this one's evidence; restart it, and then import")
 	}
-	lock, err := LockImports(ctx, versions.cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
+	err := RunLocked(ctx, versions.cfg, func(snapshot *HeadSnapshot) (err error) {
+		canPrune := statusErr == nil && status.Problem == "" && hasOneDefinition
+		report, err = buildSuccessor(ctx, versions, snapshot, export, options, status.HasReadStore(), canPrune)
+		return err
+	})
+	return report, err
+}
+
+func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot, export *importer.Result, options *ImportOptions, hasReadStore, canPrune bool) (*ImportReport, error) {
 	options.OnStage("building the version")
 	current, err := ReadSettings(versions.cfg)
 	if err != nil {
 		return nil, err
 	}
-	if !status.HasReadStore() && !options.IsDryRun {
+	if !hasReadStore && !options.IsDryRun {
 		if err := versions.checkImportParent(ctx, current, options.ReadStoredSettings); err != nil {
 			return nil, err
 		}
@@ -244,7 +264,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return report, err
 	}
 	var sent *SentReleases
-	if statusErr == nil && status.Problem == "" && hasOneDefinition {
+	if canPrune {
 		sent = readPrunableReleases(ctx, versions.cfg, previous)
 	}
 	version, err := runGuard(ctx, draft, sent, options.OnGuardRun)
@@ -255,25 +275,6 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if err != nil {
 		return nil, err
 	}
-	name := newImportName(version.Number())
-	var hold io.Closer
-	if sent != nil {
-		if version, hold, err = versions.stageAndHold(ctx, version, name, sent); err != nil {
-			return nil, err
-		}
-		if hold != nil {
-			defer hold.Close()
-			head.Pruned = name
-		} else if version, err = runGuard(ctx, draft, nil, options.OnGuardRun); err != nil {
-			return nil, err
-		} else { // The site may have preloaded the pruned version under the first name.
-			name = newImportName(name.Number)
-		}
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	options.OnStage("writing the version")
 	head.PairedNumber, head.RebuildLog, head.EarlierRebuildLogs = 0, RebuildLog{}, nil
 	head.MappingFile, head.HasMappingEntries = options.Reader.MappingFile, export.HasMappingEntries
 	head.Imports = append(head.Imports, ImportRecord{
@@ -281,39 +282,21 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()
-	commit := versions.commit
-	if hold != nil {
-		commit = versions.writeHead
+	commit := importCommit{versions, snapshot, head, current.ComputeRules(versions.cfg), func() { options.OnStage("writing the version") }}
+	if sent != nil {
+		if err = commit.storePruned(ctx, version, sent); errors.Is(err, errHoldRefused) {
+			sent = nil
+			version, err = runGuard(ctx, draft, nil, options.OnGuardRun)
+		}
 	}
-	if _, err := commit(head, name, version, current.ComputeRules(versions.cfg)); err != nil {
+	if err == nil && sent == nil {
+		err = commit.store(ctx, version)
+	}
+	if err != nil {
 		return nil, err
 	}
 	report.IsStored, report.lastChangeNumber = true, version.GetLastChangeNumber()
 	return report, nil
-}
-
-func newImportName(number uint64) control.VersionName {
-	name := control.VersionName{Number: number}
-	rand.Read(name.ID[:])
-	return name
-}
-
-// stageAndHold writes the file of pruned and lets the site preload it, so that the hold that follows covers only the head and
-// the registration. If the site refuses the hold, stageAndHold leaves no file and returns only nil values.
-func (v *Store) stageAndHold(ctx context.Context, pruned *disclosure.Version, name control.VersionName, sent *SentReleases) (stored *disclosure.Version, hold io.Closer, err error) {
-	if sent.isOutdated(ctx) {
-		return nil, nil, nil
-	}
-	if stored, err = v.writeVersion(pruned); err != nil {
-		return nil, nil, err
-	}
-	debug.FreeOSMemory()
-	// After an error, and at an earlier release, the site loads the version during the hold.
-	_, _ = control.SendCommand(ctx, v.cfg, control.Command{IsReadOnly: true, Preload: &name})
-	if hold, err = sent.HoldReleases(ctx, v.cfg, name); err != nil {
-		return nil, nil, os.Remove(v.getPath(name.Number))
-	}
-	return stored, hold, nil
 }
 
 // runUntilCancelled returns the result of build, which must write no file. When ctx is done it returns at once, and build runs to its end.

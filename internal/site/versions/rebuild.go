@@ -131,7 +131,7 @@ func hasRules(version *disclosure.Version, rules control.BuildRules) bool {
 // replaceNewest runs task under the import lock, commits its result and returns the head on disk.
 // The lock and the commit stay in this process, so a stopped or abandoned task blocks and changes nothing.
 func (v *Store) replaceNewest(ctx context.Context, task Task[rebuildInput, *stagedVersion], input rebuildInput) (Head, error) {
-	lock, err := LockImports(ctx, v.cfg)
+	lock, err := lockImportsForRebuild(ctx, v.cfg)
 	if err != nil {
 		return Head{}, err
 	}

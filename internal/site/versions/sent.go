@@ -39,7 +39,7 @@ func (r *SentReleases) IsUnsent(id evidence.ReleaseID, evidenceVersion uint64) b
 }
 
 // ReadSentReleases reads the ledger and the audit log. It fails unless the site runs and has
-// compared its disk with the store. The caller holds the import lock.
+// compared its disk with the store. The result holds while the head is unchanged.
 func ReadSentReleases(ctx context.Context, cfg *config.Site) (*SentReleases, error) {
 	status, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true})
 	if err != nil {
@@ -125,7 +125,7 @@ func RunUnlessHeld(cfg *config.Site, action func()) bool {
 	return isLocked
 }
 
-// newHoldLock returns a lock apart from that of LockImports, which backups and dry runs take too.
+// newHoldLock returns a lock apart from that of LockImports, which the site takes too.
 func newHoldLock(cfg *config.Site) *flock.Flock {
 	return flock.New(filepath.Join(cfg.DataDir, datadir.HoldLockFileName))
 }

@@ -2,25 +2,19 @@
 package versions
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"time"
-
-	"github.com/gofrs/flock"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
@@ -201,46 +195,12 @@ func (v *Store) newOpener(head *Head) func(limit uint64) (*disclosure.Version, e
 	}
 }
 
-// LockImports waits until no other process builds a version. Closing the result unlocks.
-func LockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
-	if err := durable.MkdirAll(cfg.DataDir); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(cfg.DataDir, datadir.ImportLockFileName))
-	if _, err := lock.TryLockContext(ctx, 100*time.Millisecond); err != nil {
-		return nil, fmt.Errorf("wait for another import: %w", err)
-	}
-	return lock, nil
-}
-
 // newBuildInput returns the input, without courses, of the version that follows head.
 func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules control.BuildRules, withdrawn []uint64) disclosure.BuildInput {
 	return disclosure.BuildInput{
 		Number: head.getNextNumber(), Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn,
 		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, OpenEarlier: v.openUnlessLost,
 	}
-}
-
-// commit makes version the successor of head. The caller holds the import lock.
-func (v *Store) commit(head Head, name control.VersionName, version *disclosure.Version, rules control.BuildRules) (*Loaded, error) {
-	stored, err := v.writeVersion(version)
-	if err != nil {
-		return nil, err
-	}
-	return v.writeHead(head, name, stored, rules)
-}
-
-// writeVersion is the first step of commit. Until writeHead, the file is in no lineage, and the next build replaces it.
-func (v *Store) writeVersion(version *disclosure.Version) (*disclosure.Version, error) {
-	path := v.getPath(version.Number())
-	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
-		return nil, err
-	}
-	if err := v.removePlaintext(); err != nil {
-		return nil, err
-	}
-	runtime.GC() // The encoder's buffers can then reuse the memory of the guard.
-	return version.MoveToFile(path)
 }
 
 // removePlaintext encrypts the evidence files of format 2, and calls removeTemporaryFiles.
@@ -254,10 +214,13 @@ func (v *Store) removePlaintext() error {
 	}))
 }
 
-// removeTemporaryFiles deletes the files of interrupted writes and of abandoned tasks. The caller holds the import lock.
-func (v *Store) removeTemporaryFiles() error {
+// removeTemporaryFiles deletes the files of interrupted writes and of abandoned tasks, except those of imports. The caller holds the import lock.
+func (v *Store) removeTemporaryFiles() error { return v.removeStagedFiles(false) }
+
+// removeStagedFiles deletes the temporary files of imports, or all others. For the former the caller holds the lock of LockCommands.
+func (v *Store) removeStagedFiles(isImport bool) error {
 	return v.visitFiles(func(path string) error {
-		if !IsTemporaryFile(filepath.Base(path)) {
+		if name := filepath.Base(path); !IsTemporaryFile(name) || strings.Contains(name, importSuffixPrefix) != isImport {
 			return nil
 		}
 		return os.RemoveAll(path) // An abandoned task may have renamed it since the listing.

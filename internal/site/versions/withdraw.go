@@ -89,7 +89,7 @@ func (v *Store) WithdrawPatients(ctx context.Context, patientIDs []string, allow
 	if err != nil {
 		return status, err
 	}
-	// This follows the command, which waits for a running import.
+	// This follows the command, which may have waited for the commit of an import.
 	absentIndexes, err := removedPatientsTask.Run(ctx, v, command.Withdrawn)
 	if err != nil {
 		return status, fmt.Errorf("%w: %w", ErrMovedPatient, err)

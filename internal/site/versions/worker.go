@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
 )
 
 const (
@@ -24,6 +26,11 @@ const (
 	DefaultMinWorkerFileBytes = 1 << 20
 	// After a failure, a task gets no worker for a time that doubles between these limits.
 	minWorkerRetryDelay, maxWorkerRetryDelay = 5 * time.Second, 5 * time.Minute
+	// The timeouts of a worker double each time that its task exceeds one, so that a large site on a slow machine still finishes.
+	defaultSilenceTimeout, workerTaskTimeout = 30 * time.Second, 20 * time.Minute
+	maxTimeoutFactor                         = 64
+	// workerExitTimeout bounds the wait for a worker that has ended its task. One that is blocked on the disk does not exit.
+	workerExitTimeout = 5 * time.Second
 )
 
 // ErrWorkerFailed means that a worker process could not start or ended without a result, as when it runs out of memory.
@@ -35,6 +42,8 @@ type WorkerOptions struct {
 	Arguments []string
 	// MinFileBytes is the size of an evidence file from which tasks leave the site's process.
 	MinFileBytes int64
+	// SilenceTimeout, if not 0, replaces defaultSilenceTimeout.
+	SilenceTimeout time.Duration
 }
 
 // ownDefinition is the source of the definition that a site has while the store holds none.
@@ -52,13 +61,16 @@ type workerFailure struct {
 	err     error
 	delay   time.Duration
 	retryAt time.Time
+	// timeoutFactor multiplies the timeouts of the next process, unless it is 0.
+	timeoutFactor int
 }
 
 // workers starts one process for each task.
 type workers struct {
-	arguments     []string
-	minFileBytes  int64
-	ownDefinition ownDefinition
+	arguments      []string
+	minFileBytes   int64
+	silenceTimeout time.Duration
+	ownDefinition  ownDefinition
 	// wrapStart calls its argument on the thread whose priority the process inherits.
 	wrapStart func(start func())
 	// failures maps the name of a task to the workerFailure of its last process.
@@ -68,7 +80,10 @@ type workers struct {
 // UseWorkers makes v run each Task in another process. network is the one that v has its definition from.
 func (v *Store) UseWorkers(options WorkerOptions, network *config.Network, wrapStart func(start func())) error {
 	files, err := network.ReadDefinitionFiles()
-	v.workers = &workers{arguments: options.Arguments, minFileBytes: options.MinFileBytes, ownDefinition: ownDefinition{files, network.DefaultEndpoint}, wrapStart: wrapStart}
+	v.workers = &workers{
+		arguments: options.Arguments, minFileBytes: options.MinFileBytes, silenceTimeout: cmp.Or(options.SilenceTimeout, defaultSilenceTimeout),
+		ownDefinition: ownDefinition{files, network.DefaultEndpoint}, wrapStart: wrapStart,
+	}
 	return err
 }
 
@@ -78,43 +93,66 @@ func (w *workers) runTask(ctx context.Context, name string, input workerInput) (
 	if time.Now().Before(failure.retryAt) {
 		return nil, failure.err
 	}
-	output, err := w.runProcess(ctx, input)
+	factor := time.Duration(max(failure.timeoutFactor, 1))
+	output, err := w.runProcess(ctx, input, control.TaskTimeouts{Silence: factor * w.silenceTimeout, Total: factor * workerTaskTimeout})
 	if err == nil || ctx.Err() != nil {
 		w.failures.Delete(name)
 		return output, ctx.Err()
 	}
 	failure.err = fmt.Errorf("cannot %s: %w (%w); if it lacks memory, raise the site's limit to that of an import", name, ErrWorkerFailed, err)
+	if errors.Is(err, control.ErrTaskTimeout) {
+		failure.timeoutFactor = min(2*int(factor), maxTimeoutFactor)
+	}
 	failure.delay = min(max(2*failure.delay, minWorkerRetryDelay), maxWorkerRetryDelay)
 	failure.retryAt = time.Now().Add(failure.delay)
 	w.failures.Store(name, failure)
 	return nil, failure.err
 }
 
-func (w *workers) runProcess(ctx context.Context, input workerInput) ([]byte, error) {
+func (w *workers) runProcess(ctx context.Context, input workerInput, timeouts control.TaskTimeouts) ([]byte, error) {
 	executable, err := getOwnExecutable()
 	if err != nil {
 		return nil, err
 	}
+	ctx, kill := context.WithCancel(ctx)
+	defer kill()
 	command := exec.CommandContext(ctx, executable, w.arguments...)
-	var output, errorOutput bytes.Buffer
-	command.Args[0], command.Stdout, command.Stderr = os.Args[0], &output, &errorOutput
+	var errorOutput bytes.Buffer
+	command.Args[0], command.Stderr = os.Args[0], &errorOutput
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)))
 	// The pipe stays open until the worker or the site has ended.
 	inputPipe, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	outputPipe, err := command.StdoutPipe()
 	if err == nil {
 		w.wrapStart(func() { err = command.Start() })
 	}
 	if err != nil {
 		return nil, err
 	}
-	_, writeErr := inputPipe.Write(wire.Marshal(input))
-	if err := cmp.Or(command.Wait(), writeErr); err != nil {
-		if firstLine, _, _ := strings.Cut(errorOutput.String(), "\n"); firstLine != "" {
+	sendTask := func() error {
+		_, err := inputPipe.Write(wire.Marshal(input))
+		return err
+	}
+	output, err := control.AwaitTaskOutput(ctx, timeouts, sendTask, json.NewDecoder(outputPipe))
+	if errors.Is(err, control.ErrTaskTimeout) {
+		kill()
+	}
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	select { // The site needs the worker's memory for its next step.
+	case exitErr := <-exited:
+		if err != nil && exitErr != nil {
+			err = fmt.Errorf("%w; %w", err, exitErr)
+		}
+		if firstLine, _, _ := strings.Cut(errorOutput.String(), "\n"); err != nil && firstLine != "" {
 			err = fmt.Errorf("%w: %s", err, firstLine)
 		}
-		return nil, err
+	case <-time.After(workerExitTimeout):
 	}
-	return output.Bytes(), nil
+	return output, err
 }
 
 // RunWorker runs the task that a site writes to input, and writes the result to output. When input ends, it
@@ -132,12 +170,17 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		cancel()
 	}()
 	store := &Store{cfg: &config.Site{Node: config.Node{DataDir: task.DataDirectory}}, Secret: task.Secret}
-	response, err := runUntilCancelled(ctx, func() (*[]byte, error) {
-		response, err := store.executeTask(ctx, task.Request)
-		return &response, err
-	})
-	if err == nil {
-		_, err = output.Write(*response)
-	}
-	return err
+	taskErr := make(chan error, 1)
+	control.AnswerTask(ctx, output, func(ctx context.Context, request []byte) ([]byte, error) {
+		response, err := runUntilCancelled(ctx, func() (*[]byte, error) {
+			response, err := store.executeTask(ctx, request)
+			return &response, err
+		})
+		if taskErr <- err; err != nil {
+			return nil, err
+		}
+		return *response, nil
+	}, task.Request)
+	cancel() // A failed write ends the task.
+	return <-taskErr
 }
