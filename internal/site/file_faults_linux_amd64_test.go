@@ -118,9 +118,9 @@ func listFaultedOperations() map[string]faultedOperation {
 			f.store.SetFailure(errors.New("no quorum"))
 			f.arePausesLost.Store(true)
 		}),
-		"budget":                  newFaultedCommand(control.Command{BudgetLimit: new(uint64(30))}, func(status control.Status, _ int32) bool { return status.Budget.Limit == 30 }),
-		"deny":                    newFaultedCommand(control.Command{Denied: []string{"north"}}, func(status control.Status, _ int32) bool { return len(status.DeniedRequesters) == 1 }),
-		"floor":                   newFaultedCommand(control.Command{Floor: new(4)}, func(status control.Status, _ int32) bool { return status.Floor == 4 }),
+		"budget": newFaultedCommand(control.Command{BudgetLimit: new(uint64(30))}, func(status control.Status, _ int32) bool { return status.Budget.Limit == 30 }),
+		"deny":   newFaultedCommand(control.Command{Denied: []string{"north"}}, func(status control.Status, _ int32) bool { return len(status.DeniedRequesters) == 1 }),
+		"floor":  newFaultedCommand(control.Command{Floor: new(4)}, func(status control.Status, _ int32) bool { return status.Floor == 4 }),
 		"withdraw": {
 			run: func(f *faultTrial) error {
 				_, err := versions.Withdraw(f.t.Context(), f.cfg, []string{getPatientID(0, 1), getPatientID(0, 2), getPatientID(0, 3), getPatientID(0, 4)}, false)
