@@ -28,7 +28,7 @@ const (
 	minWorkerRetryDelay, maxWorkerRetryDelay = 5 * time.Second, 5 * time.Minute
 	// The timeouts of a worker double each time that its task exceeds one, so that a large site on a slow machine still finishes.
 	defaultSilenceTimeout, workerTaskTimeout = 30 * time.Second, 20 * time.Minute
-	maxTimeoutFactor                         = 64
+	maxTimeoutDoublingCount                  = 6
 	// workerExitTimeout bounds the wait for a worker that has ended its task. One that is blocked on the disk does not exit.
 	workerExitTimeout = 5 * time.Second
 )
@@ -61,8 +61,8 @@ type workerFailure struct {
 	err     error
 	delay   time.Duration
 	retryAt time.Time
-	// timeoutFactor multiplies the timeouts of the next process, unless it is 0.
-	timeoutFactor int
+	// timeoutCount is how often the timeouts of the next process are doubled.
+	timeoutCount int
 }
 
 // workers starts one process for each task.
@@ -93,15 +93,14 @@ func (w *workers) runTask(ctx context.Context, name string, input workerInput) (
 	if time.Now().Before(failure.retryAt) {
 		return nil, failure.err
 	}
-	factor := time.Duration(max(failure.timeoutFactor, 1))
-	output, err := w.runProcess(ctx, input, control.TaskTimeouts{Silence: factor * w.silenceTimeout, Total: factor * workerTaskTimeout})
+	output, err := w.runProcess(ctx, input, control.TaskTimeouts{Silence: w.silenceTimeout << failure.timeoutCount, Total: workerTaskTimeout << failure.timeoutCount})
 	if err == nil || ctx.Err() != nil {
 		w.failures.Delete(name)
 		return output, ctx.Err()
 	}
 	failure.err = fmt.Errorf("cannot %s: %w (%w); if it lacks memory, raise the site's limit to that of an import", name, ErrWorkerFailed, err)
 	if errors.Is(err, control.ErrTaskTimeout) {
-		failure.timeoutFactor = min(2*int(factor), maxTimeoutFactor)
+		failure.timeoutCount = min(failure.timeoutCount+1, maxTimeoutDoublingCount)
 	}
 	failure.delay = min(max(2*failure.delay, minWorkerRetryDelay), maxWorkerRetryDelay)
 	failure.retryAt = time.Now().Add(failure.delay)
