@@ -54,7 +54,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 	mode := s.settings.GetMode(s.cfg)
 	request := wire.RegisterRequest{
 		Incarnation: incarnation, NewestVersion: transport.NewestVersion, DefinitionDigest: s.definitions.Load().Active.HexDigest,
-		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt, BoundExcess: registered.BoundExcess,
+		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt, BoundExcess: registered.BoundExcess, DroppedExcess: registered.DroppedExcess,
 		HasLeft: registered.HasLeft || mode == control.ModeLeft, IsPaused: mode == control.ModePaused, EnrolmentID: wire.FormatEnrolmentID(s.getEnrolmentID()),
 	}
 	// A restored store can hold a leave that the site has since undone.
@@ -74,7 +74,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 		request.BoundExcess = s.getBoundExcess(ctx, &registered)
 	}
 	if canServe && !request.HasLeft && request.EvidenceVersion > 0 {
-		request.BoundExcess = addImportExcess(request.BoundExcess, s.loaded)
+		request.BoundExcess, request.DroppedExcess = addImportExcess(request.BoundExcess, s.loaded), s.loaded.ComputeDroppedExcess()
 	}
 	// After a restore of the store, every enrolled site is on the roster until it says that it has published nothing.
 	hasPublished := s.settings.Published.Number > 0
@@ -86,7 +86,8 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 	s.streams.isOffRoster.Store(request.HasLeft)
 	// A site that cannot serve also registers its incarnation, which cuts off a clone.
 	isChanged := request.Catalog != nil || request.Incarnation != registered.Incarnation || request.HasLeft != registered.HasLeft ||
-		request.IsPaused != registered.IsPaused || request.BoundExcess != registered.BoundExcess || request.EnrolmentID != registered.EnrolmentID
+		request.IsPaused != registered.IsPaused || request.BoundExcess != registered.BoundExcess || request.DroppedExcess != registered.DroppedExcess ||
+		request.EnrolmentID != registered.EnrolmentID
 	if s.isRegistrationInDoubt || isUnconfirmed && request.LeftRestoreID != 0 || isChanged && (hasPublished || request.EvidenceVersion > 0 || registered.Format != 0) {
 		if err := s.register(ctx, &request, registered.Sequence); err != nil {
 			return errors.Join(prepareErr, err)

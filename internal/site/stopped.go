@@ -88,14 +88,14 @@ func raiseBoundExcess(ctx context.Context, cfg *config.Site, runtime node.Runtim
 	if err != nil {
 		return err
 	}
-	excess, err := computeStoredExcess(cfg, set.Active, registered)
-	if err != nil || excess <= registered.BoundExcess {
+	excess, droppedExcess, err := computeStoredExcess(cfg, set.Active, registered)
+	if err != nil || excess <= registered.BoundExcess && droppedExcess <= registered.DroppedExcess {
 		return err
 	}
 	result, err := callStore[wire.RegisterResult](ctx, calls, uploadTimeout, wire.KindRegister, wire.RegisterRequest{
 		NewestVersion: registered.NewestVersion, Incarnation: registered.Incarnation, Sequence: registered.Sequence, EnrolmentID: registered.EnrolmentID,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt, IsPaused: registered.IsPaused,
-		DefinitionDigest: set.Active.HexDigest, BoundExcess: excess,
+		DefinitionDigest: set.Active.HexDigest, BoundExcess: max(excess, registered.BoundExcess), DroppedExcess: max(droppedExcess, registered.DroppedExcess),
 	})
 	if err == nil && !result.IsAccepted {
 		return errRegistrationChanged
@@ -103,20 +103,20 @@ func raiseBoundExcess(ctx context.Context, cfg *config.Site, runtime node.Runtim
 	return err
 }
 
-func computeStoredExcess(cfg *config.Site, active *definitions.Loaded, registered *wire.Registration) (int32, error) {
+func computeStoredExcess(cfg *config.Site, active *definitions.Loaded, registered *wire.Registration) (excess, droppedExcess int32, _ error) {
 	store, err := versions.NewStore(cfg, active.Definition)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	version, err := store.OpenNewest()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if !version.CanServe(active.HexDigest) || version.HasOtherNames(active.Definition) { // The site rebuilds it when it starts, so its packets are unknown.
-		return evidence.RoundUpToBound(version.PatientCount()), nil
+		return evidence.RoundUpToBound(version.PatientCount()), version.ComputeDroppedExcess(), nil
 	}
 	catalogKey, err := pki.ReadCatalogKey(cfg.CredentialsDir)
-	return store.ComputeBoundExcess(&versions.Loaded{Version: version}, registered, catalogKey), err
+	return store.ComputeBoundExcess(&versions.Loaded{Version: version}, registered, catalogKey), version.ComputeDroppedExcess(), err
 }
 
 // connectForStoreCalls returns streams that carry no requests, to those of the site's coordinators that accept a connection within uploadTimeout.

@@ -50,6 +50,21 @@ func TestSiteIsMissingUntilItImportsUnderAChangedDefinition(t *testing.T) {
 	}
 }
 
+func TestSiteRegistersTheRowsThatAnotherDefinitionCouldRead(t *testing.T) {
+	t.Parallel()
+	n, cases := newTestNetwork(t), formatCases(200)
+	n.importCases(cases)
+	n.startSite()
+	require.Equal(t, n.readRegistration().DroppedExcess, 0)
+	for index := range 5 {
+		cases += fmt.Sprintf("drug-%d,LUAD,IV,1,zorvatinib,PR,\ntype-%d,ZQXT,IV,1,platinum,PR,\n", index, index)
+	}
+	require.Value(n.tryImport(cases, versions.ImportOptions{ConfirmChanges: true}))
+	n.sendCommand(control.Command{})
+	registration := n.readRegistration()
+	require.Equal(t, [2]int32{registration.DroppedExcess, registration.BoundExcess}, [2]int32{16, 0})
+}
+
 func TestStatusNamesUnreadSymbolsUntilNextImport(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

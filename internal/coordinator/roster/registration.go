@@ -47,7 +47,8 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 	var result wire.RegisterResult
 	var restoreID uint64
 	var err error
-	if request.BoundExcess < 0 || request.BoundExcess > evidence.UnknownBound || len(request.EnrolmentID) > maxEnrolmentIDLength {
+	if min(request.BoundExcess, request.DroppedExcess) < 0 || max(request.BoundExcess, request.DroppedExcess) > evidence.UnknownBound ||
+		 len(request.EnrolmentID) > maxEnrolmentIDLength {
 		return result, fmt.Errorf("a registration has a bound excess of 0 to %d, and an enrolment id of at most %d bytes", evidence.UnknownBound, maxEnrolmentIDLength)
 	}
 	if request.Catalog != nil {
@@ -66,6 +67,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 		current.Region, current.Incarnation, current.HasLeft, current.IsPaused = site.Region, request.Incarnation, request.HasLeft, request.IsPaused
 		current.EvidenceVersion, current.ImportedAt, current.NewestVersion = request.EvidenceVersion, request.ImportedAt, request.NewestVersion
 		current.Sequence, current.EnrolmentID, current.IsRemoved, current.BoundExcess = request.Sequence, request.EnrolmentID, false, request.BoundExcess
+		current.DroppedExcess = request.DroppedExcess
 		if request.HasLeft {
 			current.RestoreID = max(current.RestoreID, request.LeftRestoreID)
 		}

@@ -28,6 +28,8 @@ type Site struct {
 	IsCatalogCurrent bool
 
 	registerVersion uint64
+	// definitionExcess is DroppedExcess if the site has no catalog under the active definition, and otherwise 0.
+	definitionExcess int32
 }
 
 // GetMaxBound returns the bound that holds for every profile.
@@ -41,10 +43,11 @@ func (s *Site) AdjustBound(catalogBound int32) int32 {
 	if s.CatalogPartCount > 0 {
 		catalogBound = min(catalogBound, s.PatientBound)
 	}
-	if s.BoundExcess == 0 {
+	excess := int(s.BoundExcess) + int(s.definitionExcess)
+	if excess == 0 {
 		return catalogBound
 	}
-	if sum := int(catalogBound) + int(s.BoundExcess); sum <= evidence.MaxPatientCount {
+	if sum := int(catalogBound) + excess; sum <= evidence.MaxPatientCount {
 		return evidence.RoundUpToStep(sum)
 	}
 	return evidence.UnknownBound
@@ -117,10 +120,14 @@ func (r *Roster) ApplyDirectory(directory *kv.Directory, logger *slog.Logger) *R
 		if !active.IsZero() && registration.PairedCatalog.Definition == active.ID {
 			registration.CatalogDescription, registration.PairedCatalog = registration.PairedCatalog, registration.CatalogDescription
 		}
-		changed = append(changed, &Site{
+		site := &Site{
 			Name: name, Registration: registration, registerVersion: register.Version,
 			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= updated.restoreID,
-		})
+		}
+		if !active.IsZero() && !site.IsPrepared(active) {
+			site.definitionExcess = site.DroppedExcess
+		}
+		changed = append(changed, site)
 	}
 	updated.replaceSites(r, changed)
 	return &updated

@@ -227,6 +227,20 @@ func TestBoundExcessRaisesEveryBound(t *testing.T) {
 	}
 }
 
+func TestDroppedRowsCountOnlyUnderADefinitionThatTheSiteLacks(t *testing.T) {
+	store, current, catalog := kvmemory.New(), NewEmpty(), buildCatalog("first")
+	catalog.Definition = wire.DefinitionID{1}
+	for _, id := range []wire.DefinitionID{catalog.Definition, {2}} {
+		require.NoError(t, definitionstore.Propose(t.Context(), store, &definitions.Loaded{Key: wire.DefinitionKey{ID: id}}, 0, 0))
+	}
+	mustRegister(t, store, wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: catalog, DroppedExcess: 128})
+	for _, expected := range []int32{0, 128} {
+		current = current.ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), slog.Default())
+		require.Equal(t, current.Sites[0].AdjustBound(0), expected)
+		require.NoError(t, definitionstore.Advance(t.Context(), store, current.DefinitionState))
+	}
+}
+
 func TestSiteThatHasLeftReturnsWithTheCatalogOfAnotherRelease(t *testing.T) {
 	const importedAt = 1_000_000_000
 	for _, test := range []struct {

@@ -235,6 +235,8 @@ type Registration struct {
 	// It is 0 unless a paused or stopped site has a newer version than EvidenceVersion, whose catalog it does not disclose,
 	// or the site needs an import under a changed definition.
 	BoundExcess int32 `cbor:",omitempty"`
+	// DroppedExcess adds to BoundExcess under a definition for which the site has no catalog. That one may read rows that the import dropped.
+	DroppedExcess int32 `cbor:",omitempty"`
 	// HasLeft removes the site from the roster.
 	HasLeft bool
 	// IsPaused is for status displays. Queries go to a paused site too.
@@ -266,9 +268,10 @@ type RegisterRequest struct {
 	// LeftRestoreID is SiteRecord.StoreRestoreID if the site itself knows that HasLeft holds, and otherwise 0.
 	LeftRestoreID uint64 `cbor:",omitempty"`
 	// Sequence orders the requests of one incarnation, since a coordinator can execute one after its timeout.
-	Sequence    uint64 `cbor:",omitempty"`
-	EnrolmentID string `cbor:",omitempty"`
-	BoundExcess int32  `cbor:",omitempty"`
+	Sequence      uint64 `cbor:",omitempty"`
+	EnrolmentID   string `cbor:",omitempty"`
+	BoundExcess   int32  `cbor:",omitempty"`
+	DroppedExcess int32  `cbor:",omitempty"`
 }
 
 // RegisterResult is the site's registration after a RegisterRequest. The request is not

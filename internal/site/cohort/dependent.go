@@ -89,3 +89,23 @@ func (s *Source) FindChangedTerms(definition *definition.Definition) (terms []st
 	slices.Sort(terms)
 	return slices.Compact(terms), patientCount + s.DefinitionDependentRowCount
 }
+
+// CountDroppedRows returns an upper bound of the export's patients whom s lacks, and whom an import under another definition could count.
+func (s *Source) CountDroppedRows() int {
+	readings := &s.DependentTerms.Readings
+	rowCount := readings.UnrecordedCount
+	for _, reading := range readings.Items {
+		// A regimen keeps its unknown drugs as names, so the coarse catalog counts its patients.
+		if len(reading.Values) == 0 && (reading.Kind == ReadingTherapy || reading.Kind == ReadingDiagnosis) {
+			rowCount += reading.UseCount
+		}
+	}
+	if len(s.DependentTerms.DroppedRegimens) > 0 {
+		rowCount += s.DefinitionDependentRowCount
+	}
+	// MaxPatientCount sums the stored and the dropped rows. An import of an earlier release has none.
+	if readings.MaxPatientCount > 0 {
+		return min(rowCount, readings.MaxPatientCount-len(s.Courses))
+	}
+	return rowCount
+}

@@ -288,6 +288,7 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if err := stored.resolveTable(input, previousTable, state); err != nil {
 		return nil, err
 	}
+	stored.DroppedRowCount = state.source.CountDroppedRows()
 	personLinks := stored.Links
 	if input.WalksLinks {
 		personLinks, stored.AppliedLinkCount = nil, 0

@@ -96,6 +96,8 @@ type storedVersion struct {
 	// ChangedTerms and ChangedPatientCount are the results of findChangedTerms.
 	ChangedTerms        []string
 	ChangedPatientCount int
+	// DroppedRowCount is cohort.Source.CountDroppedRows. It is 0 if a release that did not store it built the version.
+	DroppedRowCount int
 	// Exceptions maps the hashCourses of a matched set to its decision, unless that is
 	// the default. Profiles that match the same courses share a record.
 	Exceptions recordTable

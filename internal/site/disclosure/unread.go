@@ -67,10 +67,22 @@ func (v *Version) ComputeImportExcess() int32 {
 	if v.stored.ChangedTerms == nil {
 		return 0
 	}
+	return v.roundUpExcess(v.stored.ChangedPatientCount)
+}
+
+// ComputeDroppedExcess is ComputeImportExcess for any definition that the site has not seen. It is 0 without dropped rows.
+func (v *Version) ComputeDroppedExcess() int32 {
+	if v.stored.DroppedRowCount == 0 {
+		return 0
+	}
+	return v.roundUpExcess(v.stored.DroppedRowCount)
+}
+
+func (v *Version) roundUpExcess(patientCount int) int32 {
 	// The catalog omits the counts below the floor.
 	margin := v.stored.Policy.Floor - 1
 	if v.noise != nil {
 		margin += v.noise.getMaxMagnitude()
 	}
-	return evidence.RoundUpToBound(max(v.stored.ChangedPatientCount+margin, evidence.MinPatientCount))
+	return evidence.RoundUpToBound(max(patientCount+margin, evidence.MinPatientCount))
 }
