@@ -217,7 +217,7 @@ func (d *database) iterate(options *pebble.IterOptions, use func(*pebble.Iterato
 		(options.UpperBound == nil || bytes.Compare(options.UpperBound, []byte{acceptor.PrefixHeader}) > 0)
 	d.mutex.Lock()
 	if hasHeaders {
-		d.mergeJournal()
+		d.storeHeaders()
 	}
 	d.commitBatch()
 	d.mutex.Unlock()

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
@@ -76,13 +78,17 @@ func TestDatabaseLosesOnlyASuffixOfTheUnsyncedWrites(t *testing.T) {
 				syncedCount = len(history)
 			case 1, 2, 3:
 				checkKey(counterKey)
+			case 4, 5:
+				d.GetLastKey([]byte{acceptor.PrefixHeader}, []byte{acceptor.PrefixHeader + 1})
 			}
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 
 		scanned := map[string][]byte{}
 		d.Scan([]byte{acceptor.PrefixHeader}, []byte{0xff}, func(key, value []byte) bool {
-			scanned[string(key)] = bytes.Clone(value)
+			if key[0] != prefixJournal {
+				scanned[string(key)] = bytes.Clone(value)
+			}
 			return true
 		})
 		if !maps.EqualFunc(scanned, expected, bytes.Equal) {
@@ -90,6 +96,27 @@ func TestDatabaseLosesOnlyASuffixOfTheUnsyncedWrites(t *testing.T) {
 		}
 		require.NoError(t, d.close())
 	}
+}
+
+// Each poll of a follow-up scans the headers. Every read would sort the memtable's range tombstones again after each new one.
+func TestScansOfHeadersWriteNoRangeTombstone(t *testing.T) {
+	d := openTestDatabase(t, vfs.NewMem(), 1<<20)
+	for index := range 10 {
+		key := formatHeaderKey(index)
+		d.Apply([]acceptor.Write{{Key: key, Value: []byte{1}}})
+		if last := d.GetLastKey([]byte{acceptor.PrefixHeader}, []byte{acceptor.PrefixHeader + 1}); !bytes.Equal(last, key) {
+			t.Fatalf("the last key is %q, expected %q", last, key)
+		}
+	}
+	require.NoError(t, d.pebble.Flush())
+	levels, err := d.pebble.SSTables(pebble.WithProperties())
+	require.NoError(t, err)
+	for _, table := range slices.Concat(levels...) {
+		if count := table.Properties.NumRangeDeletions; count > 0 {
+			t.Errorf("table %s has %d range tombstones, expected none", table.FileNum, count)
+		}
+	}
+	require.NoError(t, d.close())
 }
 
 func TestHeaderFilterHidesNoKeyOfAnEarlierRun(t *testing.T) {

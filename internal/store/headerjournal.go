@@ -22,7 +22,7 @@ const (
 // headerJournal holds the headers that are not yet stored under their own keys.
 type headerJournal struct {
 	values map[string][]byte
-	// writeCount includes the overwritten values, so it bounds the journal's size.
+	// writeCount includes the overwritten and the stored values, so it bounds the journal's size.
 	writeCount int
 	// uncommitted is the value of the next journal key.
 	uncommitted []byte
@@ -64,17 +64,20 @@ func (d *database) appendJournal() {
 	}
 }
 
-// mergeJournal commits each header under its own key, and deletes the journal. The caller holds the mutex.
-func (d *database) mergeJournal() {
+// storeHeaders adds each header to the batch under its own key, for a scan. The caller holds the mutex, and commits before it unlocks.
+// The journal stays, and still ends with the latest value of each: a range tombstone for every scan would slow all reads until the next flush.
+func (d *database) storeHeaders() {
 	j := &d.journal
-	if j.writeCount == 0 {
-		return
-	}
 	for _, key := range slices.Sorted(maps.Keys(j.values)) {
 		d.check(d.batch.Set([]byte(key), j.values[key], nil))
 	}
-	d.check(d.batch.DeleteRange([]byte{prefixJournal}, []byte{prefixJournal + 1}, nil))
 	clear(j.values)
-	j.writeCount, j.uncommitted = 0, j.uncommitted[:0]
+}
+
+// mergeJournal commits each header under its own key, and deletes the journal. The caller holds the mutex.
+func (d *database) mergeJournal() {
+	d.storeHeaders()
+	d.check(d.batch.DeleteRange([]byte{prefixJournal}, []byte{prefixJournal + 1}, nil))
+	d.journal.writeCount, d.journal.uncommitted = 0, d.journal.uncommitted[:0]
 	d.commitBatch()
 }
