@@ -124,6 +124,8 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	record := q.NewRecord(closedBy)
 	q.startPhase(timing.PhaseSave)
 	if q.MaySave != nil {
+		// The wait for another query is no load, and its duration would pass for a queue.
+		e.runLocked(func(now time.Duration) { e.machine.returnCredit(q, true, now) })
 		select {
 		case <-q.MaySave:
 		case <-ctx.Done():
