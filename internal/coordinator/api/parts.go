@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // minPartGatherTime keeps a part that starts late from saving an answer without a slow site. It is below
@@ -30,6 +31,7 @@ var (
 // partSubmitter submits the parts for one run of consultation.Build.
 //
 // A speculative one passes an answer on when it is proposed to the store, so that the sites get the next query during that save.
+// That answer must lack no evidence: another coordinator's could otherwise win the id, and lead to another query than the one that the sites have paid for.
 // No part is saved before the answers that led to it, and no result is returned before all are. See journal/narrow-profiles.md.
 type partSubmitter struct {
 	server        *server
@@ -130,7 +132,11 @@ func (p *partSubmitter) fetchAnswer(ctx context.Context, queryID string, tumor c
 	proposals, results := make(chan []byte, 1), make(chan partResult, 1)
 	if p.isSpeculative && !isOtherEndpoint {
 		go func() {
-			results <- p.submitPart(p.ctx, input, maySave, func(proposed *answer.Record) { proposals <- proposed.AnswerJSON() })
+			results <- p.submitPart(p.ctx, input, maySave, func(proposed *answer.Record) {
+				if !slices.ContainsFunc(proposed.Inputs.Sites, hasUnsentEvidence) {
+					proposals <- proposed.AnswerJSON()
+				}
+			})
 		}()
 	} else {
 		results <- p.submitPart(ctx, input, maySave, nil)
@@ -147,6 +153,8 @@ func (p *partSubmitter) fetchAnswer(ctx context.Context, queryID string, tumor c
 		return p.decodeResult(result, tumor, isExact)
 	}
 }
+
+func hasUnsentEvidence(site evidence.SiteResult) bool { return site.GetAccount().UnsentBound > 0 }
 
 // acceptExact reports whether exact is an answer to tumor.
 func (p *partSubmitter) acceptExact(tumor client.Profile, exact *client.Answer) bool {

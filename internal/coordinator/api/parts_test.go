@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -75,6 +78,36 @@ func TestConsultationFollowsTheSavedAnswerAndNotItsProposal(t *testing.T) {
 		first := f.expect(http.StatusOK, f.gateway, postConsultation, narrowQuery, `"is_incomplete":false`, `"steps":[]`).Body.String()
 		requireSavedIDs(t, f, exactIDs...)
 		f.expect(http.StatusOK, f.gateway, "GET /v1/queries/q/consultation", "", first)
+	})
+}
+
+func TestLoserOfARaceAsksNoBroaderQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var broaderCount atomic.Int64
+		f := useGatheringBackend(t, newFixture(t, config.Network{}), gatheringBackend{
+			getLatency: func(query backend.Query) time.Duration {
+				if !slices.Contains(exactIDs, query.ID) {
+					broaderCount.Add(1)
+				}
+				return partGatherTime
+			},
+			// The proposal has one packet and a late holder, which are too few. Another coordinator has heard enough patients, and wins.
+			save: func(_ context.Context, query backend.Query) (*answer.Record, error) {
+				inputs := buildRecord(query).Inputs
+				inputs.Sites = []evidence.SiteResult{inputs.Sites[1], inputs.Sites[3]}
+				inputs.Sites[0].Reason, inputs.Sites[0].Bound = evidence.ReasonLate, 4
+				for index := range 10 {
+					inputs.Sites = append(inputs.Sites, evidence.SiteResult{Name: fmt.Sprint("t", index), Reply: evidence.Reply{State: evidence.Abstained}})
+				}
+				_, err := query.PrepareSave(answer.NewRecord(inputs, answer.Decide(inputs), "stable"))
+				time.Sleep(partSaveTime)
+				return buildRecord(query), err
+			},
+		})
+		f.expect(http.StatusOK, f.gateway, postConsultation, narrowQuery, `"is_incomplete":false`, `"steps":[]`)
+		if count := broaderCount.Load(); count > 0 {
+			t.Errorf("the sites were asked %d broader queries, expected none", count)
+		}
 	})
 }
 
