@@ -207,6 +207,10 @@ func selectFullProfile(submitted client.Profile, answer *client.Answer) client.P
 
 // hasUnheardEvidence reports whether answer escalates because of sites that were not heard. Their patients exist, so broadening would hide them.
 func hasUnheardEvidence(answer *client.Answer) bool {
+	// A consultation of an earlier method has broadened such an answer, and must be read with its steps.
+	if !hasEnoughPatients(answer) && couldUnheardHoldersChange(answer) && !precedesMethod5(answer) {
+		return true
+	}
 	holderCount := len(listUnheardHolders(answer))
 	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
 		if reason == "too_few_sites" {
@@ -218,6 +222,11 @@ func hasUnheardEvidence(answer *client.Answer) bool {
 		}
 		return reason != "too_few_patients" && reason != "no_clear_benefit"
 	})
+}
+
+// couldUnheardHoldersChange reports whether answer has figures, and sites that were not heard could change its result.
+func couldUnheardHoldersChange(answer *client.Answer) bool {
+	return answer.MissingCouldChangeTop && len(listUnheardHolders(answer)) > 0
 }
 
 // listUnheardHolders returns the missing and refusing sites of answer that may hold matching patients, other than duplicates.
@@ -260,8 +269,8 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		}
 		answer, b.laterSteps = result.Answer, b.Interpretation.Relaxations[index+1:]
 		isUnrepresentative := isDominatedByOtherTarget(result, b.laterSteps)
-		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer) && !isUnrepresentative
-		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
+		isRankable := hasEnoughPatients(answer) && !isUnrepresentative
+		hasFirstFigures := result.View.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
 		if isRankable || hasFirstFigures {
 			b.Broader, canClosestRank = result, isRankable
 		}
@@ -269,8 +278,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 			return
 		}
 		if hasUnheardEvidence(answer) && !awaitsImports(answer) {
-			b.Notes = append(b.Notes, "Broadening stopped at "+relaxed+", because sites that may hold such patients were not heard. Ask again later.")
-			b.CanRetry = view.CanRetry
+			b.stopAtUnheardStep(result)
 			return
 		}
 		if canClosestRank { // the step has not improved on a thin answer
@@ -284,6 +292,12 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if len(b.Interpretation.Profile.Biomarkers) > 1 && !slices.ContainsFunc(b.Interpretation.Relaxations, hasOneFinding) {
 		b.Notes = append(b.Notes, "Few patients have both findings. Try matching only one.")
 	}
+}
+
+// stopAtUnheardStep ends the broadening at step, which could be the closest result once the sites that it lacks are heard.
+func (b *builder) stopAtUnheardStep(step *Result) {
+	b.Notes = append(b.Notes, "Broadening stopped at "+step.Relaxed+", because sites that may hold such patients were not heard. Ask again later.")
+	b.CanRetry, b.laterSteps = step.View.CanRetry, nil
 }
 
 // takeStep adds the result of step to stepResults. After a failure, it records that and returns nil.

@@ -16,6 +16,8 @@ func (b *builder) searchStandard(ctx context.Context) {
 	if gene == "" || !hasEnoughPatients(closest) || hasUnheardEvidence(closest) || slices.ContainsFunc(listRows(closest), isAmple) {
 		return
 	}
+	// uncertain is the first step that may lack the standard only because of its unheard sites.
+	var uncertain *Result
 	for _, step := range b.laterSteps {
 		// A standard that no first line has is one of later lines, and other stages give no suggestion.
 		leavesSetting := step.Profile.Stage != closest.Profile.Stage || closest.Profile.Line == 1 && step.Profile.Line != 1
@@ -25,13 +27,22 @@ func (b *builder) searchStandard(ctx context.Context) {
 		result, isSkipped := b.takeStep(ctx, step)
 		if isSkipped {
 			continue
-		} else if result == nil || hasUnheardEvidence(result.Answer) {
+		} else if result == nil {
+			return
+		} else if hasUnheardEvidence(result.Answer) {
+			b.stopAtUnheardStep(result)
 			return
 		}
 		if hasEnoughPatients(result.Answer) && !slices.ContainsFunc(result.Answer.Warnings, newStandardFilter(result.Answer, gene)) {
 			b.Broader = result
 			return
 		}
+		if uncertain == nil && couldUnheardHoldersChange(result.Answer) {
+			uncertain = result
+		}
+	}
+	if uncertain != nil {
+		b.stopAtUnheardStep(uncertain)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -62,6 +63,47 @@ func TestMissingThirdHolderEndsTheBroadening(t *testing.T) {
 		})
 		require.Equal(t, result.GetClosest().Answer.QueryID, expected)
 		require.Equal(t, result.CanRetry, mayHoldCases)
+	}
+}
+
+var offlineHolders = []client.UnheardSite{{Site: "center", Reason: "offline", MayHoldCases: true}}
+
+func TestSearchForTheStandardReportsAnUnheardHolder(t *testing.T) {
+	flagged := newSuggestion("taxane", 20)
+	flagged.Missing, flagged.MissingCouldChangeTop = offlineHolders, true
+	for _, step := range []client.Answer{{Reasons: []string{"evidence_coverage"}, Missing: offlineHolders}, flagged} {
+		tumor := client.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("KRAS:G12C"), Stage: "IV", Line: 2}
+		result := buildWithAnswers(t, tumor, func(queryID string) client.Answer {
+			if queryID == "q:any_line" {
+				return step
+			}
+			return newSuggestion("taxane", 20)
+		})
+		require.Equal(t, strings.Contains(result.Summary.Cautions, "were not heard"), true)
+		require.Equal(t, result.CanRetry, len(step.Reasons) > 0)
+	}
+}
+
+func TestHolderThatCouldAddASuitableRowEndsTheBroadening(t *testing.T) {
+	for _, test := range []struct {
+		isFlagged              bool
+		unsuitableID, expected string
+	}{{true, "q", "q"}, {false, "q", "q:parent_type"}, {true, "q:parent_type", "q:parent_type"}, {false, "q:parent_type", "q:any_line"}} {
+		result := buildWithAnswers(t, client.Profile{CancerType: "LUAD", Line: 2}, func(queryID string) client.Answer {
+			switch queryID {
+			case test.unsuitableID:
+				barred := []client.RankedTherapy{{Therapy: "platinum", Reason: "failed", PatientCount: 400}}
+				return client.Answer{
+					Reasons: []string{"no_clear_benefit"}, Unranked: barred, Missing: offlineHolders, MissingCouldChangeTop: test.isFlagged,
+					Method: map[string]any{"version": float64(suggestion.MethodVersion5)},
+				}
+			case "q":
+				return client.Answer{Reasons: []string{"too_few_sites"}}
+			}
+			return newSuggestion("taxane", amplePatientCount)
+		})
+		require.Equal(t, result.GetClosest().Answer.QueryID, test.expected)
+		require.Equal(t, result.CanRetry, test.isFlagged)
 	}
 }
 
