@@ -57,7 +57,9 @@ func isRepeat(saved *answer.Inputs, query *backend.Query) bool {
 	savedProfile := saved.Profile
 	savedProfile.Endpoint = cmp.Or(savedProfile.Endpoint, profile.EndpointResponse)
 	current, err := query.Definition.NormalizeProfile(savedProfile, acceptAnyGene)
-	if err == nil && saved.MethodVersion <= definition.LastMethodWithoutQualifiers {
+	// The further queries of a consultation have no written form, so they differ as its exact query may from an earlier release's answer.
+	isEarlierPart := query.MaySave != nil && saved.MethodVersion <= answer.MethodVersion4
+	if err == nil && (isEarlierPart || saved.MethodVersion <= definition.LastMethodWithoutQualifiers) {
 		return definition.CanBeRecordedAs(query.Profile, current)
 	}
 	return err == nil && current.Equal(query.Profile)

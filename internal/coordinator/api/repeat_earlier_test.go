@@ -5,6 +5,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 )
@@ -22,4 +23,20 @@ func TestRepeatMatchesAProfileThatAnEarlierReleaseArrangedOtherwise(t *testing.T
 		f.backend.records["old"] = buildRecord(backend.Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
 		f.expect(200, f.clinician, postQuery, formatRequest("old", members))
 	}
+}
+
+func TestRepeatCompletesAConsultationWhosePriorTherapyHasGainedAName(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	written := profileInput{CancerType: "LUAD", PriorTherapies: []string{"afatinib"}}
+	for index, queryID := range exactIDs {
+		saved := profile.Profile{CancerType: "LUAD", PriorTherapies: []string{"egfr_inhibitor"}, Endpoint: profile.EndpointResponse}
+		query := backend.Query{ID: queryID, Principal: auth.Principal{Hospital: "north"}, Profile: saved, RequestDigest: written.computeDigest()}
+		if index > 0 {
+			query.Profile.Endpoint, query.RequestDigest = profile.Endpoint(queryID[len("q:"):]), "another request"
+		}
+		inputs := buildRecord(query).Inputs
+		inputs.MethodVersion = answer.MethodVersion4
+		f.backend.records[queryID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+	}
+	f.expect(200, f.clinician, postConsultation, formatRequest("q", `"cancer_type": "LUAD", "prior_therapies": ["afatinib"]`), `"is_incomplete":false`)
 }

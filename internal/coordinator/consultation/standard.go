@@ -29,7 +29,8 @@ func (b *builder) searchStandard(ctx context.Context) {
 			continue
 		} else if result == nil {
 			return
-		} else if hasUnheardEvidence(result.Answer) {
+		}
+		if hasUnheardEvidence(result.Answer) {
 			b.stopAtUnheardStep(result)
 			return
 		}
