@@ -11,6 +11,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [One posterior for the rates and the leading set](posterior.md) | current |
 | [Comparisons only through shared strata](shared-strata.md) | current |
 | [Therapies that only some of the patients could receive](confined-therapies.md) | current |
+| [Leaders of one stage or line](stratum-bound-leaders.md) | current |
 | [One analysis of missing sites](missing-sites.md) | current |
 | [One account of unsent evidence](unsent-evidence.md) | current |
 | [Coverage as a bound](coverage-bound.md) | current |

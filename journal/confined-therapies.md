@@ -16,6 +16,8 @@ With one other therapy it cannot, and assumes 4. Many courses of unknown stage t
 The reach does not tell "never given" from "seldom given". So the further deviation starts only below a reach of a third, and the loss of `clear` below a half.
 The first constants met every target, and were not tuned. The highest interval coverage is 97.3%, against a limit of 98% (seed 41207, 1,000 trials).
 
+That did not keep a large lead from being suggested for all. [A later change](stratum-bound-leaders.md) does.
+
 ## The patient's own cancer type
 
 Percent, seed 41207, in the two regimes "confined, own type": 30 sites; all recorded. The first row has 4,000 trials, the others 1,000.

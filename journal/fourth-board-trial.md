@@ -31,7 +31,7 @@ The release suggests the same therapies in 33 questions. It has no figures for q
 | 34 | Capecitabine, with 5 of 30, is shown as 30% and joins the set of two regimens with 29% and 30% |
 | 45 | Radium-223 joins the set of docetaxel, without a word that it treats only bone metastases. With `liver metastases` it is not ranked, unlike in the release |
 
-These five are open.
+The first four are open. Radium-223 now has a caution unless the profile states bone metastases.
 
 ## Further passes, which were not blind
 
@@ -55,6 +55,7 @@ and [`adjuvant` extended to every drug of a text](bugs/bug-adjuvant-extends-to-l
 
 That is the cost of [leaving a failure open](uncertain-history.md). Four others get a suggestion where the release escalates. One of them is misleading:
 `previously treated lung adenocarcinoma` without a line or a drug gets a set with a first-line regimen, on first-line results. The word selects no patients.
+Both are fixed since: [adjuvant courses](bugs/bug-adjuvant-doubt-escalates-needlessly.md) and [`previously treated`](bugs/bug-previously-treated-gets-first-line.md).
 
 **The confounding study with a new seed** (`oncopool evaluate --studies confounding --seed 90210`) meets 16 of its 17 targets, with at most 3.5% wrong sets and no overstated probability.
 It misses that of the bias: 1.13 points against 1, with 9 rare regimens beside a better standard. A first run with half the trials had 1.06, and also just missed the highest coverage of 98%. This is open.

@@ -11,7 +11,7 @@ The options were compared on model-labelled cases, which are now in `eligibility
 | Where the extra meaning is stored | a new field; new qualifiers; **affixes that the dictionary skips** | The earlier release refuses unknown qualifiers, and reads `adjuvant oxaliplatin` as it always did. The dictionary itself cannot change, because it is in the definition's digest |
 | A class with a barred drug | unrank it; a caution; **an objection, unless the counted patients could not have that drug either** | Unranking lets a worse class lead. The exemption keeps osimertinib's class for a matched T790M, and every query with `after`. 19 cases of `assessments.txt` gained an objection |
 | A term with a barred drug | an objection; **a caution** | The list declares its drugs interchangeable. An objection would block carboplatin regimens for every patient who is unfit for cisplatin |
-| A class in a barred regimen | an objection; **a caution, and an objection if no other regimen remains** | Packets by class do not count such partners. An objection would block `platinum` in bowel cancer after FOLFIRI, for FOLFOXIRI alone. A consultation has the counts by regimen, and uses them |
+| A class in a barred regimen | an objection; **a caution, and an objection if no other regimen remains** | Packets by class do not count such partners. An objection would block `platinum` in bowel cancer after FOLFIRI, for FOLFOXIRI alone. A consultation has the counts by regimen, and uses them. [This was reversed](bugs/bug-class-suggested-on-barred-regimen.md) |
 
 Wrong guesses:
 

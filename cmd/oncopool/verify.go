@@ -30,6 +30,7 @@ func newVerifyCommand() *cobra.Command {
 	answerFile := command.Flags().String("answer", "", "`file` from get --json")
 	packetsFile := command.Flags().String("packets", "", "`file` from get --packets")
 	command.MarkFlagsRequiredTogether("answer", "packets")
+	rules := addRulesFlags(command, connection)
 	attest := addAttestFlags(command, connection)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		roots, err := attest.loadRoots()
@@ -53,7 +54,7 @@ func newVerifyCommand() *cobra.Command {
 		if err := answer.Verify(answerJSON, packetsJSON); err != nil {
 			return err
 		}
-		rulesResult, err := checkAssessments(command.Context(), connection, answerJSON, packetsJSON)
+		rulesResult, err := rules.checkAssessments(command.Context(), answerJSON, packetsJSON)
 		if err != nil {
 			return err
 		}
@@ -74,20 +75,39 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-// checkAssessments returns the line that says whether the clinical rules were applied again. It asks a coordinator only for a network's own definition.
-func checkAssessments(ctx context.Context, connection *connectionFlags, answerJSON, packetsJSON []byte) (string, error) {
-	err := answer.VerifyAssessments(answerJSON, packetsJSON, definition.DefaultDefinition())
-	if errors.Is(err, answer.ErrOtherDefinition) {
-		if connection.clusterDirectory == "" && len(connection.urls) == 0 {
-			return "not checked: the clinical standings, which need the network's own definition; give --url or --cluster", nil
-		}
-		network, fetchErr := fetchDefinition(ctx, connection)
-		if fetchErr != nil {
-			return "", fmt.Errorf("read the network's definition: %w", fetchErr)
+// rulesFlags selects the definition under which verify applies the clinical rules again.
+type rulesFlags struct {
+	connection     *connectionFlags
+	loadDefinition func() (*definition.Definition, error)
+	// usesRecordedStandings tolerates a definition that the auditor lacks.
+	usesRecordedStandings bool
+}
+
+func addRulesFlags(command *cobra.Command, connection *connectionFlags) *rulesFlags {
+	flags := &rulesFlags{connection: connection, loadDefinition: addDefinitionLoaderFlags(command)}
+	command.Flags().BoolVar(&flags.usesRecordedStandings, "recorded-standings", false, "trust the answer's clinical standings if its network's files are not available")
+	return flags
+}
+
+// checkAssessments returns the line that says whether the clinical rules were applied again. It tries the given or the built-in definition, and then a coordinator's.
+// No site signs the name of a definition, so one that the auditor lacks is an error: a forger could name it.
+func (f *rulesFlags) checkAssessments(ctx context.Context, answerJSON, packetsJSON []byte) (string, error) {
+	network, err := f.loadDefinition()
+	if err != nil {
+		return "", err
+	}
+	err = answer.VerifyAssessments(answerJSON, packetsJSON, network)
+	if errors.Is(err, answer.ErrOtherDefinition) && (f.connection.clusterDirectory != "" || len(f.connection.urls) > 0) {
+		if network, err = fetchDefinition(ctx, f.connection); err != nil {
+			return "", fmt.Errorf("read the network's definition: %w", err)
 		}
 		err = answer.VerifyAssessments(answerJSON, packetsJSON, network)
 	}
-	if errors.Is(err, answer.ErrOtherDefinition) || errors.Is(err, answer.ErrEarlierRules) {
+	switch isOtherDefinition := errors.Is(err, answer.ErrOtherDefinition); {
+	case isOtherDefinition && !f.usesRecordedStandings:
+		return "", fmt.Errorf("the packets reproduce the answer, but its clinical standings cannot be checked: %w; give the network's files of that time "+
+			"with --network, --therapies or --regimens, its current ones with --url or --cluster, or trust the standings with --recorded-standings", err)
+	case isOtherDefinition, errors.Is(err, answer.ErrEarlierRules):
 		return "not checked: the clinical standings, because " + err.Error(), nil
 	}
 	return "verified: the clinical rules give its standings and warnings", err

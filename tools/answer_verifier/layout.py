@@ -24,10 +24,6 @@ SECTIONS: JsonObject = {
     "blocks?": [{"cancer_type": str, **OUTCOMES, **CASE_MIX}], "earlier?": {**RELEASE, **OUTCOMES, **CASE_MIX}, "partners?": [[INT32]],
     "excluded?": [INT32], "mostly_altered?": [INT32], "unsent_bound?": INT32,
 }
-ASSESSMENT = {
-    "required_for?": str, "unstated_finding?": str, "objection?": str, "majority_sufficient?": bool, "add_on?": bool, "backbone?": bool,
-    "continued_partners?": [str],
-}
 
 
 def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
@@ -39,6 +35,10 @@ def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
         **include_from(2, {"endpoint": tuple(ENDPOINT_NOTES)}), "context?": BIOMARKERS, "prior_therapies?": [str],
         **include_from(4, {"qualifiers?": [str], "context_cancer_type?": str, "after?": str, "ecog?": str, "therapy_level?": str}),
     }
+    assessment = {
+        "required_for?": str, "unstated_finding?": str, "objection?": str, **include_from(5, {"avoidable?": bool}),
+        "majority_sufficient?": bool, "add_on?": bool, "backbone?": bool, "continued_partners?": [str],
+    }
     version1_guidance = {"excluded_therapies": [str], "targeted_therapies": [str], "off_target_therapies": [str]}
     packet = {
         "site": str, **RELEASE, **OUTCOMES, "std_error": [float], "noise_variance": range(101),
@@ -48,7 +48,7 @@ def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
         "query_id": str, "method_version": INT64, "hospital": str, "created_at": str, "closed_by": str, "profile": profile, "therapies": [str],
         **include_from(4, {"drugs": [[str]]} if has_drugs else {}),
         **(include_from(2, {"standings": [str], "therapy_notes": [str], "single_stratum": bool}) or version1_guidance),
-        **include_from(4, {"rules_version": str, "assessments": [ASSESSMENT], "not_matched": [str], "patient_block?": str}),
+        **include_from(4, {"rules_version": str, "assessments": [assessment], "not_matched": [str], "patient_block?": str}),
         "warnings": [{"code": str, "therapy?": str, "gene?": str, "message": str}],
         "sites": [dict],
         **include_from(4, {"withheld": [{"site": str, "bound": INT32}]}),

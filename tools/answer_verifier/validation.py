@@ -13,7 +13,7 @@ from .layout import CASE_MIX, SECTION_NAMES, check_layout
 from .pooling import compute_variance, round6
 
 MAX_PATIENT_COUNT = 16777216
-FIRST_VERSION_5_RULES = 12
+FIRST_VERSION_5_RULES = 14
 
 
 def require_condition(condition: bool, message: str) -> None:

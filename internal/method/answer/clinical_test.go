@@ -338,3 +338,12 @@ func TestDominantRegimenLeadsBesideAFailedTherapy(t *testing.T) {
 		t.Errorf("leader = %q, expected platinum", actual)
 	}
 }
+
+// Packets by class do not say how many of the platinum courses were FOLFIRINOX.
+func TestClassIsNotSuggestedOnABarredRegimen(t *testing.T) {
+	for expected, qualifiers := range map[string][]string{"": {"ugt1a1 deficiency"}, "platinum": {"liver metastases"}} {
+		inputs := newInputs(profile.Profile{CancerType: "PAAD", Qualifiers: qualifiers}, newIncluded(12, 16, 4, 6, 14))
+		inputs.Therapies, inputs.MethodVersion = definition.DefaultDefinition().Therapies[:len(inputs.Therapies)], answer.MethodVersion
+		require.Equal(t, getLeader(inputs), expected)
+	}
+}

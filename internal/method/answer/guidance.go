@@ -34,6 +34,7 @@ func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) s
 		Assessments: convertItems(assessments, func(a eligibility.Assessment) suggestion.Assessment {
 			return suggestion.Assessment{
 				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, Objection: a.FormatObjection(),
+				IsAvoidable:          a.IsAvoidable && inputs.getMethodVersion() >= MethodVersion5,
 				IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
 				ContinuedPartners: document.TherapySet(a.ContinuedPartners).ListNames(names),
 			}

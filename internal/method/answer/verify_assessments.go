@@ -21,7 +21,7 @@ var (
 )
 
 // firstVersion5Rules is the RulesVersion of the first release with method version 5.
-const firstVersion5Rules = 12
+const firstVersion5Rules = 14
 
 var rulesVersionPattern = regexp.MustCompile(`^[0-9]+(\+[0-9a-f]{16})?$`)
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -65,6 +66,8 @@ type Assessment struct {
 	UnconfirmedFinding string
 	// Objection is empty, or a clause that says why the therapy's results do not describe the patient. The query escalates if the therapy leads.
 	Objection string
+	// IsAvoidable reports that Objection rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
+	IsAvoidable bool
 	// Caution is empty, or sentences that must accompany a suggestion of the therapy.
 	Caution string
 }
@@ -133,12 +136,31 @@ func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluatio
 		}
 		therapy := evaluations[index][0].therapy
 		components := therapy.evaluateComponents(lenient)
-		if assessment := assessRegimen(components); assessment.Standing.IsRankable() {
-			assessment.Objection, assessment.RequiredFor = p.describeDoubt(therapy), ""
+		if assessment := assessRegimen(components); assessment.Standing.IsRankable() && !addsToTargetedRow(therapy, p, assessments) {
+			doubtful := p.findDoubtfulFailure(therapy)
+			assessment.IsAvoidable = doubtful.isAdjuvant && assessment.Standing != StandingTargeted
+			assessment.Objection, assessment.RequiredFor = cmp.Or(doubtful.doubt, describeUnnamedDrug(doubtful.Name)), ""
 			assessment.Note = "A prior therapy may rule it out."
 			assessments[index], evaluations[index] = assessment, components
 		}
 	}
+}
+
+// addsToTargetedRow reports whether the regimen t only adds chemotherapy to a row that is given for a matched finding under either reading.
+// That row then keeps a worse therapy from being suggested. assessments follows p.therapies.
+func addsToTargetedRow(t *Therapy, p *patient, assessments []Assessment) bool {
+	if !p.IsRegimenLevel() {
+		return false
+	}
+	targetedDrugs := slices.DeleteFunc(slices.Clone(t.listDrugs()), drug.Drug.IsCytotoxic)
+	for index := range p.therapies {
+		isSuitable := assessments[index].Standing == StandingTargeted && assessments[index].FormatObjection() == ""
+		lacksDrug := func(d drug.Drug) bool { return !slices.Contains(p.therapies[index].listDrugs(), d) }
+		if isSuitable && len(targetedDrugs) > 0 && len(p.therapies[index].Slots) == 1 && !slices.ContainsFunc(targetedDrugs, lacksDrug) {
+			return true
+		}
+	}
+	return false
 }
 
 // setContinuedPartners applies the backbones that name their partners to the failed therapies of one component.

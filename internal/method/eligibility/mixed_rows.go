@@ -1,7 +1,6 @@
 package eligibility
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -77,7 +76,7 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 }
 
 // restrictHiddenRegimens finds the listed regimens that are barred for p by a drug that is no barred one of therapies, so that no packet reports it
-// as a partner. Each therapy with a drug of such a regimen gets a caution, or an objection if no other listed regimen with it suits p.
+// as a partner. Each therapy with a drug of such a regimen gets an objection, because any share of its courses can be of that regimen.
 func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *patient) {
 	if len(therapies) == 0 || therapies[0].RegimenLists == nil || len(p.failedDrugs)+len(p.Qualifiers)+len(p.Context) == 0 {
 		return
@@ -91,17 +90,20 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 	}
 	// A regimen has several classes, and its assessment is the costly part.
 	noteByName := map[string]string{}
-	describeBar := func(row *Therapy) string {
+	isBarred := func(row *Therapy) bool {
 		note, isKnown := noteByName[row.Name]
 		if !isKnown {
 			note = row.describeHiddenBar(p, barredDrugs)
 			noteByName[row.Name] = note
 		}
-		return note
+		return note != ""
 	}
 	for index := range therapies {
 		if assessment, drugs := &assessments[index], therapies[index].listDrugs(); assessment.canRank() && assessment.Objection == "" && len(drugs) == 1 {
-			restrictByRegimens(assessment, p, listRegimensWith(drugs[0], rows), describeBar)
+			if row, isFound := findFirst(listRegimensWith(drugs[0], rows), isBarred); isFound {
+				assessment.Objection = "its results can include " + row.Name + ", which this patient cannot have" + regimenAdvice
+				assessment.appendNote("Its results can include " + row.Name + ", which this patient cannot have. " + noteByName[row.Name])
+			}
 		}
 	}
 }
@@ -142,27 +144,4 @@ func (p *patient) canBar(c component) bool {
 	return hasFailedClass || slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool {
 		return (len(r.Qualifiers) > 0 || slices.ContainsFunc(p.Context, r.namesFinding)) && r.appliesTo(p)
 	})
-}
-
-// restrictByRegimens restricts the therapy whose listed regimens are rows. describeBar is describeHiddenBar for p.
-func restrictByRegimens(assessment *Assessment, p *patient, rows []*Therapy, describeBar func(*Therapy) string) {
-	const maxNameCount = 3
-	var names []string
-	var firstNote string
-	for _, row := range rows {
-		if len(names) < maxNameCount && describeBar(row) != "" {
-			names, firstNote = append(names, row.Name), cmp.Or(firstNote, describeBar(row))
-		}
-	}
-	isSuitable := func(row *Therapy) bool {
-		regimen := assessRegimen(row.evaluateComponents(p))
-		return regimen.canRank()
-	}
-	switch {
-	case len(names) == 0:
-	case slices.ContainsFunc(rows, isSuitable):
-		assessment.appendCaution(fmt.Sprintf("Its results can include %s, which this patient cannot have%s. %s", joinAlternatives(names), regimenAdvice, firstNote))
-	default:
-		assessment.Objection = "it is given in regimens that this patient cannot have, such as " + names[0]
-	}
 }

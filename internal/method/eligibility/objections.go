@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // setObjections gives each of therapies that can be ranked the cause of the first objection against it.
@@ -24,11 +25,14 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 
 // objectsFor reports whether p meets the conditions of the objection r, and the counted patients need not.
 // Its Findings must be only in the context, and a failed drug of its After must not be matched by a history or a later line.
+// With LacksHistory, p must state no line and no earlier drug.
 func (r *rule) objectsFor(p *patient) bool {
 	isListedFailure := func(prior drug.Drug) bool { return namesPrior(r.After, prior) }
 	switch {
 	case !r.appliesTo(p):
 		return false
+	case r.LacksHistory:
+		return p.getOwnValue(profile.DimensionLine) == "" && p.After == "" && len(p.PriorTherapies) == 0 && len(p.failures) == 0
 	case len(r.Findings) > 0:
 		return slices.ContainsFunc(p.findings, r.namesFinding) && !slices.ContainsFunc(p.Biomarkers, r.namesFinding)
 	case len(r.After) > 0:

@@ -76,6 +76,8 @@ type failure struct {
 	drug.Drug
 	// doubt is empty, or the objection against a therapy that only this failure bars, because it need not be one.
 	doubt string
+	// isAdjuvant reports that doubt is about the time since an adjuvant or neoadjuvant course.
+	isAdjuvant bool
 }
 
 func describeUnnamedDrug(statement string) string {
@@ -94,7 +96,7 @@ func (p *patient) listFailures(therapies []Therapy) (failures []failure) {
 				given = append(given, d)
 			}
 			if !isExcused(d) {
-				failures = append(failures, failure{d, doubt})
+				failures = append(failures, failure{d, doubt, doubt != ""})
 			}
 		}
 	}
@@ -129,7 +131,7 @@ func (p *patient) listFailures(therapies []Therapy) (failures []failure) {
 		}
 	}
 	for _, class := range slices.DeleteFunc(unnamedClasses, p.isRetreated) {
-		failures = append(failures, failure{class, describeUnnamedDrug(class.Name + UnnamedDrugSuffix)})
+		failures = append(failures, failure{Drug: class, doubt: describeUnnamedDrug(class.Name + UnnamedDrugSuffix)})
 	}
 	return append(failures, p.listStatedFailures(given)...)
 }
@@ -146,7 +148,7 @@ func (p *patient) listStatedFailures(given []drug.Drug) (failures []failure) {
 			doubt = describeUnnamedDrug(qualifier)
 		}
 		for _, name := range r.Drugs {
-			failures = append(failures, failure{findDrugs(name, nil)[0], doubt})
+			failures = append(failures, failure{Drug: findDrugs(name, nil)[0], doubt: doubt})
 		}
 	}
 	return failures
@@ -205,14 +207,11 @@ func (f failure) isAmbiguous() bool {
 	return f.doubt != "" || f.IsUnspecified() || getSubclass(f.Name) != nil
 }
 
-// describeDoubt returns the objection against t, which is barred only under the less favorable reading of the prior therapies.
-func (p *patient) describeDoubt(t *Therapy) string {
+// findDoubtfulFailure returns the failure by which t is barred only under the less favorable reading of the prior therapies.
+func (p *patient) findDoubtfulFailure(t *Therapy) failure {
 	ambiguous := slices.DeleteFunc(slices.Clone(p.failures), func(f failure) bool { return !f.isAmbiguous() })
 	index := max(0, slices.IndexFunc(ambiguous, func(f failure) bool {
 		return slices.ContainsFunc(t.listDrugs(), func(d drug.Drug) bool { return d.Class == f.Class })
 	}))
-	if ambiguous[index].doubt != "" {
-		return ambiguous[index].doubt
-	}
-	return describeUnnamedDrug(ambiguous[index].Name)
+	return ambiguous[index]
 }

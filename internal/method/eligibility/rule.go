@@ -38,6 +38,7 @@ type rule struct {
 	IsAlone             bool       `toml:"is_alone"`
 	IsMaintenance       bool       `toml:"is_maintenance"`
 	IsForLaterLines     bool       `toml:"is_for_later_lines"`
+	LacksHistory        bool       `toml:"lacks_history"`
 	NeedsHistory        bool       `toml:"needs_history"`
 	NeedsMajority       bool       `toml:"needs_majority"`
 	NeedsOwnRow         bool       `toml:"needs_own_row"`

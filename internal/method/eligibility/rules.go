@@ -16,7 +16,7 @@ import (
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "13"
+const RulesVersion = "14"
 
 // FormatRulesVersion returns RulesVersion, followed by "+" and the FilesDigest of therapies if they have one.
 func FormatRulesVersion(therapies []Therapy) string {

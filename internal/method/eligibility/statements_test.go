@@ -84,3 +84,20 @@ func TestAnswerByClassNamesTheRegimenForAnUntargetedFinding(t *testing.T) {
 		require.Equal(t, strings.Contains(joinWarnings(p, code), "selpercatinib or pralsetinib"), true)
 	}
 }
+
+func TestOnlyAnUntargetedDoubtAboutAnAdjuvantCourseIsAvoidable(t *testing.T) {
+	network := definition.DefaultDefinition()
+	for _, test := range []struct {
+		text, name  string
+		isAvoidable bool
+	}{
+		{"regimen | COAD | | adjuvant FOLFOX | line=1", "FOLFOX", true},
+		{"regimen | LUAD | EGFR L858R | adjuvant osimertinib | line=1", "osimertinib", false},
+		{"regimen | COAD | | bevacizumab; VEGFR TKI |", "regorafenib", false},
+	} {
+		actual := assessRow(require.Value(network.NormalizeProfile(parseStatedProfile(test.text), nil)), test.name)
+		if actual.Objection == "" || actual.IsAvoidable != test.isAvoidable {
+			t.Errorf("%s: %s is %+v, expected an objection with IsAvoidable = %t", test.text, test.name, actual, test.isAvoidable)
+		}
+	}
+}

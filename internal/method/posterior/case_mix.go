@@ -28,7 +28,9 @@ func (version5) fitShifts(m *model, sums *Sums, siteVariance float64) *shiftFit 
 	shifts := conditioned.computeShifts(m.therapyShares)
 	// Two therapies meet mostly at the sites that prefer one of them, whose rates have another slope. One step allows for that, and cannot diverge.
 	m.refineShifts(shifts.means, c.slope, conditioned.factor, conditioned.product)
-	shifts.addWeighted(m.newStrataModel(sums, secants, shifts.means).fitShifts(m.therapyShares), 1)
+	strata := m.newStrataModel(sums, secants, shifts.means)
+	shifts.addWeighted(strata.fitShifts(m.therapyShares), 1)
+	shifts.layout = &strata.layout
 	for index, mean := range shifts.means {
 		shifts.means[index] = clampLogOdds(mean)
 	}

@@ -24,6 +24,9 @@ type strataCell struct {
 	residual int64
 	// unweightedOverlap is the sum of the overlaps, and fullOverlap what that would be if each block were one stratum.
 	unweightedOverlap, fullOverlap int64
+	// evenPairs is the sum of courses²/size of those blocks.
+	evenPairs int64
+	lossTrend lossTrend
 	// comparable is of the blocks that have another therapy, and compared of those among them in which it has an overlap.
 	comparable, compared weightedCounts
 }
@@ -59,6 +62,8 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 		}
 		c.unweightedOverlap += convertToFixed(arm.overlap)
 		c.fullOverlap += convertToFixed(arm.courses * (total - arm.courses) / total)
+		c.evenPairs += convertToFixed(arm.courses * arm.courses / total)
+		c.lossTrend.addBlock(arm, total)
 	}
 	if s.setVirtualCounts(block, arms) {
 		g.addVirtualStratum(block, w)

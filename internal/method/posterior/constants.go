@@ -160,6 +160,20 @@ const (
 	minOrdinaryReach, confinedDeviation = 0.33, 1.5
 )
 
+// Constants of Posterior.StratumBound in method 5. journal/stratum-bound-leaders.md has the measurements behind them.
+const (
+	// minTransferableReach lies above the reach of one of two equal strata, and below that of a split of 9 to 1 between them, which is ordinary confounding.
+	minTransferableReach = 0.6
+	// No therapy is bound unless the overlaps exceed minStratifiedShare of those without strata.
+	minStratifiedShare = 0.15
+	// maxChanceLossShare is the share of an overlap beyond which its loss shows courses of unknown stage or line.
+	maxChanceLossShare = 0.1
+	// Two therapies have the same strata if their affinity in the first pattern exceeds minPeerAffinity.
+	minPeerAffinity = 0.8
+	// A lossTrend needs minTrendBlockCount blocks with odds up to maxTrendOdds, whose variance exceeds minTrendSpread times their squared mean.
+	minTrendBlockCount, maxTrendOdds, minTrendSpread = 6, 4, 0.04
+)
+
 // Numerical constants.
 const (
 	// fixedPointScale is the number of integer units in 1.
@@ -259,4 +273,7 @@ var Version5Constants = slices.Concat(Constants, []document.Constant{
 	{Name: "pattern_deviation", Value: patternDeviation},
 	{Name: "likelihood_exponent", Value: likelihoodExponent},
 	{Name: "cancelled_error_share", Value: cancelledErrorShare},
+	{Name: "min_transferable_reach", Value: minTransferableReach},
+	{Name: "min_stratified_share", Value: minStratifiedShare},
+	{Name: "min_peer_affinity", Value: minPeerAffinity},
 })

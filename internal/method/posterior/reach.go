@@ -53,8 +53,10 @@ func (g *groupSums) addConcentrations(arms []armCounts, between *[document.MaxTh
 
 // allowForConfinement sets Confined, and widens the posterior of a therapy whose rate is mostly extrapolated to strata
 // that do not receive it. shares holds the weight of each group. The interactions already cover the empty cells.
-func (p *Posterior) allowForConfinement(m *model, shares []float64) {
-	for _, therapy := range m.therapies {
+// It returns the reach of each of m.therapies, in which the groups without its courses count as reached.
+func (p *Posterior) allowForConfinement(m *model, shares []float64) (reaches []float64) {
+	reaches = m.newVector(len(m.therapies))
+	for index, therapy := range m.therapies {
 		var reach, emptyShare float64
 		for group, share := range shares {
 			if c := &m.groups[group].cells[therapy]; c.courses > 0 {
@@ -64,7 +66,9 @@ func (p *Posterior) allowForConfinement(m *model, shares []float64) {
 			}
 		}
 		p.Confined.AddIf(therapy, reach < minGeneralReach)
+		reaches[index] = reach + emptyShare
 		deviation := float64(confinedDeviation * max(1-(reach+emptyShare)/minOrdinaryReach, 0))
 		p.Covariance[therapy][therapy] += float64(deviation * deviation)
 	}
+	return reaches
 }

@@ -8,6 +8,8 @@ type shiftFit struct {
 	covariance matrix
 	// residualVariance is the part of each variance that allows for unrecorded confounders.
 	residualVariance float64
+	// layout is nil under method 4.
+	layout *strataLayout
 }
 
 func (w *fitWorkspace) newShiftFit(size int) *shiftFit {

@@ -3,6 +3,8 @@ package posterior
 import (
 	"math"
 	"slices"
+
+	"tolvera.example/oncopool/internal/method/document"
 )
 
 // A packet gives each therapy's overlap with all others together, and not which therapies share its strata. The virtual stratum, in which
@@ -26,17 +28,19 @@ type strataModel struct {
 	priorScale float64
 	// meanWeight is that of the blocks, by their weighted overlaps.
 	meanWeight float64
+	// layout is complete after fitShifts.
+	layout strataLayout
 }
 
 // newStrataModel takes the result of computeSecants for each group, and the shifts of the sites.
 func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float64) *strataModel {
 	size := len(m.therapies)
-	vectors := m.newMatrix(7, size)
+	vectors := m.newMatrix(8, size)
 	s := &strataModel{
 		fitWorkspace: m.fitWorkspace,
 		pairs:        m.newMatrix(size, size), secants: m.newMatrix(size, size), differences: m.newMatrix(size, size), affinities: m.newMatrix(size, size),
 		courses: vectors[0], overlaps: vectors[1], ownPairs: vectors[2], residuals: vectors[3], separateShares: vectors[4],
-		commonShares: vectors[5], uncomparedVariances: vectors[6],
+		commonShares: vectors[5], uncomparedVariances: vectors[6], layout: strataLayout{patternReaches: vectors[7], peers: make([]document.TherapySet, size)},
 	}
 	uncomparedVariance := m.limitShiftPrior(caseMixVariance, sums)
 	s.priorScale = uncomparedVariance / caseMixVariance
@@ -49,10 +53,7 @@ func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float6
 		largestCount = max(largestCount, courseCount)
 	}
 	for index, therapy := range m.therapies {
-		var c strataCell
-		for _, group := range m.groups {
-			c.add(&group.cells[therapy].strata)
-		}
+		c := m.sumStrataCells(therapy)
 		s.courses[index], s.overlaps[index] = convertToFloat(c.courses), convertToFloat(c.overlap)
 		s.ownPairs[index], s.residuals[index] = convertToFloat(c.ownPairs), convertToFloat(c.residual)
 		s.separateShares[index] = max(s.courses[index]-s.overlaps[index]-s.ownPairs[index], 0) / (s.courses[index] + epsilon)
@@ -74,6 +75,13 @@ func (m *model) newStrataModel(sums *Sums, secants []matrix, siteShifts []float6
 	return s
 }
 
+func (m *model) sumStrataCells(therapy int) (sum strataCell) {
+	for _, group := range m.groups {
+		sum.add(&group.cells[therapy].strata)
+	}
+	return sum
+}
+
 // computeVarianceRatio returns the least prior variance of the therapy's shift, as a multiple of that without comparisons.
 // An unusual therapy that hardly ever meets another in a stratum is probably given to unusual patients. Those are mostly
 // in late lines, so they can explain a rate below meanRate, but hardly one above it.
@@ -89,7 +97,10 @@ func (c *strataCell) computeVarianceRatio(isUnusual bool, meanRate float64) floa
 
 func (c *strataCell) add(term *strataCell) {
 	c.courses, c.overlap, c.ownPairs, c.residual = c.courses+term.courses, c.overlap+term.overlap, c.ownPairs+term.ownPairs, c.residual+term.residual
-	c.unweightedOverlap, c.fullOverlap = c.unweightedOverlap+term.unweightedOverlap, c.fullOverlap+term.fullOverlap
+	c.unweightedOverlap, c.fullOverlap, c.evenPairs = c.unweightedOverlap+term.unweightedOverlap, c.fullOverlap+term.fullOverlap, c.evenPairs+term.evenPairs
+	for index, sum := range term.lossTrend {
+		c.lossTrend[index] += sum
+	}
 	c.comparable.add(term.comparable)
 	c.compared.add(term.compared)
 }
@@ -123,12 +134,16 @@ func (s *strataModel) normalizePairs() {
 	}
 	scale := firstSharpness * weightSum / (distanceSum + epsilon)
 	for first, row := range s.pairs {
+		s.layout.peers[first] = 1 << first
 		for second, weight := range row[:first] {
 			if weight > 0 {
 				s.secants[first][second] /= weight
 				s.differences[first][second] /= weight
 				s.affinities[first][second] = ComputeExp(-scale * s.affinities[first][second] / weight)
 			}
+			isPeer := s.affinities[first][second] > minPeerAffinity
+			s.layout.peers[first].AddIf(second, isPeer)
+			s.layout.peers[second].AddIf(first, isPeer)
 		}
 	}
 }
@@ -152,6 +167,9 @@ func (s *strataModel) fitShifts(shares []float64) *shiftFit {
 		if weights[index] > 0 {
 			fits[index] = h.computeShifts(shares)
 			mixture.addWeighted(fits[index], weights[index])
+			for therapy, reach := range h.reaches {
+				s.layout.patternReaches[therapy] += float64(weights[index] * reach)
+			}
 		}
 	}
 	for index, fit := range fits {
@@ -172,20 +190,22 @@ func (s *strataModel) fitShifts(shares []float64) *shiftFit {
 type hypothesis struct {
 	*conditionedModel
 	logPrior float64
+	reaches  []float64
 }
 
 // listHypotheses returns the virtual strata with small and with large shifts, and the sharper patterns that the counts allow. It modifies affinities.
 func (s *strataModel) listHypotheses() []hypothesis {
 	size, virtual := len(s.courses), s.buildModel(s.pairs)
+	factors := slices.Repeat([]float64{1}, size)
+	fullReaches := slices.Clone(factors)
 	hypotheses := []hypothesis{
-		{virtual.condition(s.addVariances(s.newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight)},
-		{virtual.condition(s.addVariances(s.newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight)},
+		{virtual.condition(s.addVariances(s.newMatrix(size, size), smallShiftVariance)), ComputeLog(smallShiftWeight), fullReaches},
+		{virtual.condition(s.addVariances(s.newMatrix(size, size), caseMixVariance)), ComputeLog(largeShiftWeight), fullReaches},
 	}
 	courseSum := computeSum(s.courses)
 	if computeDot(s.separateShares, s.courses) <= minSeparateShare*courseSum {
 		return hypotheses
 	}
-	factors := slices.Repeat([]float64{1}, size)
 	for range patternCount {
 		pairs := s.fitPattern(factors)
 		explained, surplus := s.compareCourses(factors)
@@ -195,7 +215,7 @@ func (s *strataModel) listHypotheses() []hypothesis {
 		}
 		// Chance keeps courses out of the virtual strata of small blocks, which have weights near 1. In large ones that needs an explanation.
 		logPrior := explanationBonus*(1-s.meanWeight)*explained/courseSum - float64(z*z/2)
-		hypotheses = append(hypotheses, hypothesis{s.buildModel(pairs).condition(s.addVariances(s.buildSharedPrior(), ownShiftVariance)), logPrior})
+		hypotheses = append(hypotheses, hypothesis{s.buildModel(pairs).condition(s.addVariances(s.buildSharedPrior(), ownShiftVariance)), logPrior, s.computeReaches(factors)})
 		for first, row := range s.affinities {
 			for second, affinity := range row[:first] {
 				row[second] = affinity * affinity * affinity
@@ -240,6 +260,17 @@ func (s *strataModel) compareCourses(factors []float64) (explained, surplus floa
 		surplus += min(max(neededCourses-courses, 0), float64(maxSurplusShare*courses))
 	}
 	return explained, surplus
+}
+
+// computeReaches follows fitPattern. A therapy's reach is how often it would meet itself under even prescribing, divided by how often it does in the pattern.
+func (s *strataModel) computeReaches(factors []float64) []float64 {
+	reaches := s.newVector(len(factors))
+	for index, courses := range s.courses {
+		evenPairs := courses * s.ownPairs[index] / (s.ownPairs[index] + s.overlaps[index] + epsilon)
+		patternPairs := min(factors[index]*factors[index]*s.ownPairs[index], courses-s.overlaps[index])
+		reaches[index] = (evenPairs + epsilon) / (max(patternPairs, evenPairs) + epsilon)
+	}
+	return reaches
 }
 
 // buildModel returns the model in which the strict lower triangle of pairs holds the true pair weights.

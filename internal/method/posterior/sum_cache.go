@@ -136,8 +136,9 @@ func (s *Sums) negate() {
 		negateElements(g.comparisons, g.strata.pairs, g.strata.distances)
 		for therapy := range g.cells {
 			c, strata := &g.cells[therapy], &g.cells[therapy].strata
+			negateElements(strata.lossTrend[:])
 			negateValues(&c.courses, &c.successes, &c.binomial, &c.clustered, &c.successPairs, &c.mixedPairs, &c.failurePairs, &c.squaredPairs, &c.score,
-				&strata.courses, &strata.overlap, &strata.ownPairs, &strata.residual, &strata.unweightedOverlap, &strata.fullOverlap,
+				&strata.courses, &strata.overlap, &strata.ownPairs, &strata.residual, &strata.unweightedOverlap, &strata.fullOverlap, &strata.evenPairs,
 				&strata.comparable.courses, &strata.comparable.successes, &strata.compared.courses, &strata.compared.successes,
 				&c.concentration.even, &c.concentration.excess, &c.concentration.variance)
 		}

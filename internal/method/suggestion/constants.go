@@ -26,6 +26,10 @@ const (
 	minAlteredAgreement = 0.75
 	// minRivalShare is the share of the patients above which a therapy with an unstated target can veto the leading set.
 	minRivalShare = 0.2
+	// minCoveredShare is the share of the patients in whose stages and lines some member of a leading set must have been given.
+	minCoveredShare = 0.9
+	// Below minFirstReach, most patients are outside the strata of a therapy, so a member for all of them precedes it.
+	minFirstReach = 0.5
 	// The earlier endpoint contradicts a therapy if another is ahead there by posterior.Margin and contradictionZ deviations.
 	contradictionZ = 1.28
 	// sharedPatientsRisk bounds the probability that independent sites cause the warning of shared patients.
@@ -65,7 +69,7 @@ var constants = []document.Constant{
 	{Name: "offset_z", Value: offsetZ},
 }
 
-var version5Constants = []document.Constant{{Name: "min_rival_share", Value: minRivalShare}}
+var version5Constants = []document.Constant{{Name: "min_rival_share", Value: minRivalShare}, {Name: "min_covered_share", Value: minCoveredShare}}
 
 // The standings to which the method responds. Any other one bars a therapy from the ranking, and is the reason of its row.
 const (

@@ -28,6 +28,8 @@ type Inputs struct {
 	NetworkPatientBound int64
 	// SpansTissues reports that the profile has no cancer type.
 	SpansTissues bool
+	// SpansStrata reports that the profile lacks the stage or the line.
+	SpansStrata bool
 	Guidance
 }
 
@@ -55,17 +57,19 @@ type choice struct {
 	posterior.Selection
 	// veto is nil unless a rule has emptied the selection.
 	veto *veto
+	// stratumBound holds the members that are suggested only for their own stages and lines, and avoided the therapies that avoidObjections has removed.
+	stratumBound, avoided document.TherapySet
 }
 
 func (r *rules) chooseTherapies() choice {
 	if found := r.findCountVeto(); found != nil {
 		return choice{veto: found}
 	}
-	selection := r.chooseLeadingSet()
+	selection := r.coverStrata(r.avoidObjections())
 	if cause := cmp.Or(r.findObjectionVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies), r.findUnstatedRivalVeto(selection.Therapies)); cause != "" {
 		return choice{veto: &veto{cause: cause}}
 	}
-	return choice{Selection: selection}
+	return selection
 }
 
 // Decide applies the method. It clears the notes in inputs that the answer does not use, which keeps stored records small.
@@ -125,9 +129,10 @@ func (d *Decision) setFigures(r *rules, chosen *choice) {
 	d.Status, d.Separation, d.IsTentative = document.StatusSuggestion, document.SeparationClose, chosen.IsTentative
 	d.LeadingProbability = min(math.Floor(float64(chosen.Probability*probabilityStepCount))/probabilityStepCount, maxProbability)
 	isSureSingle := len(chosen.Therapies) == 1 && d.LeadingProbability == maxProbability
+	d.stratumBound, d.avoided = chosen.stratumBound, chosen.avoided
 	d.isLeaderConfined = r.fit.Confined.Contains(chosen.Therapies[0])
 	isExtrapolated := d.isLeaderConfined || d.lacksOwnTypeRates()
-	hasDoubt := len(d.ReversalPossible) > 0 || len(d.Ranking) == 1 || isExtrapolated
+	hasDoubt := len(d.ReversalPossible) > 0 || len(d.Ranking) == 1 || isExtrapolated || d.avoided != 0
 	leader := &r.fit.Estimates[chosen.Therapies[0]]
 	isAmple := leader.EffectiveCount >= ampleCourseCount && leader.SiteCount >= ampleSiteCount
 	if isSureSingle && isAmple && !hasDoubt {

@@ -33,6 +33,8 @@ type Assessment struct {
 	UnstatedFinding string `json:"unstated_finding"`
 	// Objection is "", or a clause that says why the therapy is compared and never suggested.
 	Objection string `json:"objection"`
+	// IsAvoidable lets another member of a leading set be suggested in spite of Objection. It needs method version 5.
+	IsAvoidable bool `json:"avoidable"`
 	// IsMajoritySufficient makes an off-target therapy eligible if most matching patients received it.
 	IsMajoritySufficient bool `json:"majority_sufficient"`
 	// IsAddOn marks a therapy that is given only on top of another.
@@ -56,6 +58,9 @@ func parseGuidance(q *document.Query, packetsJSON []byte) (g Guidance, err error
 	}
 	for therapy := range g.Assessments {
 		g.Assessments[therapy].Standing, g.Assessments[therapy].Note = common.Standings[therapy], common.Notes[therapy]
+		if g.Assessments[therapy].IsAvoidable && q.MethodVersion < MethodVersion5 {
+			return g, fmt.Errorf("method version %d has no avoidable", q.MethodVersion)
+		}
 	}
 	return g, nil
 }
@@ -78,6 +83,7 @@ func (a *Assessment) appendJSON(buffer []byte) []byte {
 	buffer = document.AppendOptionalMember(append(buffer, '{'), "required_for", a.RequiredFor)
 	buffer = document.AppendOptionalMember(buffer, "unstated_finding", a.UnstatedFinding)
 	buffer = document.AppendOptionalMember(buffer, "objection", a.Objection)
+	buffer = appendIfTrue(buffer, "avoidable", a.IsAvoidable)
 	buffer = appendIfTrue(buffer, "majority_sufficient", a.IsMajoritySufficient)
 	buffer = appendIfTrue(buffer, "add_on", a.IsAddOn)
 	buffer = appendIfTrue(buffer, "backbone", a.IsBackbone)
@@ -99,6 +105,9 @@ func (g *Guidance) appendStored(buffer []byte, q *document.Query) []byte {
 		buffer = document.AppendTexts(q.AppendWords(buffer, a.Standing), a.Note, a.RequiredFor, a.UnstatedFinding, a.Objection)
 		buffer = document.AppendFlag(document.AppendFlag(document.AppendFlag(buffer, a.IsMajoritySufficient), a.IsAddOn), a.IsBackbone)
 		buffer = document.AppendList(buffer, a.ContinuedPartners, varint.AppendBytes)
+		if q.MethodVersion >= MethodVersion5 {
+			buffer = document.AppendFlag(buffer, a.IsAvoidable)
+		}
 	}
 	buffer = document.AppendList(document.AppendTexts(buffer, g.RulesVersion, g.PatientBlock), g.NotMatched, varint.AppendBytes)
 	return document.AppendFlag(buffer, g.IsSingleStratum)
@@ -112,6 +121,7 @@ func readGuidance(reader *varint.Reader, q *document.Query) Guidance {
 			Standing: q.ReadWord(reader), Note: readText(), RequiredFor: readText(), UnstatedFinding: readText(), Objection: readText(),
 			IsMajoritySufficient: readFlag(), IsAddOn: readFlag(), IsBackbone: readFlag(),
 			ContinuedPartners: document.ReadList(reader, document.ReadText),
+			IsAvoidable:       q.MethodVersion >= MethodVersion5 && readFlag(),
 		}
 	}
 	return Guidance{

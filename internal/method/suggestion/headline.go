@@ -29,7 +29,7 @@ func joinNames(names []string) string {
 func (d *Decision) formatHeadline(q *document.Query) string {
 	sentences := []string{cmp.Or(d.escalation, "Insufficient evidence, escalate.")}
 	if len(d.Ranking) > 0 {
-		sentences = append([]string{d.describeSuggestion(q)}, d.listMemberNotes(q)...)
+		sentences = slices.Concat([]string{d.describeSuggestion(q)}, d.listMemberNotes(q), d.listAvoidedNotes(q))
 	}
 	addIf := func(holds bool, sentence string) {
 		if holds {
@@ -123,7 +123,7 @@ func (d *Decision) listMemberNotes(q *document.Query) (sentences []string) {
 		if assessment := &d.guidance.Assessments[therapy]; assessment.RequiredFor != "" {
 			requirement = assessment.Note
 		}
-		if note := joinSentences(requirement, d.describeCombination(&d.Ranking[rank], therapy, q)); note != "" {
+		if note := joinSentences(requirement, d.describeCombination(&d.Ranking[rank], therapy, q), d.describeBoundMember(therapy)); note != "" {
 			sentences = append(sentences, name+": "+note)
 		}
 	}

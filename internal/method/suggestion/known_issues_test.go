@@ -6,8 +6,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// Therapy a was given only in the early stage, where it leads. The packets do not say which stage that is.
-func TestKnownIssueLeadInOneStageIsSuggestedForAll(t *testing.T) {
-	d := decide("response", nil, newStratified(20, "a 16/20, b 6/20", "b 9/30, c 12/%d"))
-	require.KnownIssue(t, summarize(d) == "a", false, true)
+// Therapy a was given only in a stage with 70% of the patients. Ordinary confounding gives the same packets.
+func TestKnownIssueLeadInTheLargestStageIsSuggestedForAll(t *testing.T) {
+	require.KnownIssue(t, summarize(decideAcrossStrata(nil, newStratified(20, "a 56/70, b 21/70", "b 3/10, c 12/%d"))) == "a", false, true)
 }

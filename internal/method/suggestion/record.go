@@ -28,6 +28,8 @@ type Decision struct {
 	foreign document.TherapySet
 	// isLeaderConfined reports that the first therapy of a suggestion is in posterior.Posterior.Confined.
 	isLeaderConfined bool
+	// stratumBound and avoided are those of choice. Method 4 has neither.
+	stratumBound, avoided document.TherapySet
 }
 
 // GetMethodJSON implements document.Renderer.
@@ -62,7 +64,11 @@ func (d *Decision) AppendStored(buffer []byte, q *document.Query) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(set))
 	}
 	buffer = document.AppendFlag(document.AppendMillionths(varint.AppendCount(buffer, d.equalPacketCount), d.LeadingProbability), d.IsTentative)
-	return d.AppendResult(document.AppendFlag(document.AppendFlag(buffer, d.isForOwnType), d.isLeaderConfined), q)
+	buffer = document.AppendFlag(document.AppendFlag(buffer, d.isForOwnType), d.isLeaderConfined)
+	if d.methodVersion >= MethodVersion5 {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(d.stratumBound)), uint64(d.avoided))
+	}
+	return d.AppendResult(buffer, q)
 }
 
 // Method reads and recomputes the answers of both versions.
@@ -79,6 +85,9 @@ func (Method) ReadDecision(reader *varint.Reader, q *document.Query) (document.R
 	d.equalPacketCount = int(reader.ReadUint())
 	d.LeadingProbability, d.IsTentative, d.isForOwnType = document.ReadRate(reader), reader.ReadUint() != 0, reader.ReadUint() != 0
 	d.isLeaderConfined = reader.ReadUint() != 0
+	if d.methodVersion >= MethodVersion5 {
+		d.stratumBound, d.avoided = readSet(), readSet()
+	}
 	return d, d.ReadResult(reader, q)
 }
 
@@ -89,7 +98,7 @@ func (Method) Recompute(q *document.Query, packetsJSON []byte) (document.Rendere
 		return nil, err
 	}
 	return new(FitCache).Decide(&Inputs{
-		MethodVersion: q.MethodVersion,
-		Sites:         q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, SpansTissues: q.Profile.CancerType == "", Guidance: guidance,
+		MethodVersion: q.MethodVersion, SpansTissues: q.Profile.CancerType == "", SpansStrata: q.Profile.Stage == "" || q.Profile.Line == 0,
+		Sites: q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, Guidance: guidance,
 	}), nil
 }

@@ -3,12 +3,15 @@ package suggestion
 import (
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/posterior"
 )
 
 // chooseLeadingSet tells the selection which therapies would cause a veto, so that a small row of them need not compete.
-func (r *rules) chooseLeadingSet() posterior.Selection {
+// It treats the therapies of omitted as not allowed.
+func (r *rules) chooseLeadingSet(omitted document.TherapySet) posterior.Selection {
 	constraints := r.getConstraints()
+	constraints.Allowed &^= omitted
 	// A completion understates the rate of a therapy that only the missing sites gave, so its wide interval must count.
 	constraints.Exempt = r.targeted | r.fit.Observed&^r.heardFit.Observed
 	for therapy := range r.getRanked().All() {

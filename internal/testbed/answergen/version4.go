@@ -74,6 +74,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 		if isRare() || therapy == objectedTherapy {
 			assessment.Objection = "needs ER:positive, and the profile does not state that result"
 		}
+		if inputs.MethodVersion >= answer.MethodVersion5 && random.IntN(8) == 0 {
+			assessment.Objection, assessment.IsAvoidable = "the patient had adjuvant oxaliplatin", true
+		}
 		if random.IntN(4) == 0 {
 			assessment.ContinuedPartners = []string{choose(random, query.Therapies...), "therapy_1"}
 		}
@@ -84,8 +87,8 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 	}
 	decision := answer.NewDecision(new(suggestion.FitCache).Decide(&suggestion.Inputs{
 		MethodVersion: inputs.MethodVersion,
-		SpansTissues:  inputs.Profile.CancerType == "",
-		Sites:         query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
+		SpansTissues:  inputs.Profile.CancerType == "", SpansStrata: inputs.Profile.Stage == "" || inputs.Profile.Line == 0,
+		Sites: query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
 	}))
 	for range random.IntN(3) {
 		code := choose(random, "no_targeted_therapy", "resistance_variant", "prerequisite_unconfirmed", "unlisted_standard")

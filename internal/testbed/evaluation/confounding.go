@@ -10,7 +10,7 @@ import (
 
 // runLeaders scores the answers under each kind of confounding.
 func runLeaders(m *model, options *Options, report *Report) {
-	regimes := slices.Concat(confoundingRegimes, prescribingRegimes)
+	regimes := slices.Concat(confoundingRegimes, prescribingRegimes, ownLineRegimes)
 	scores := mapInParallel(len(regimes), func(index int) *regimeScore {
 		return scoreRegime(m, &regimes[index], answer.MethodVersion4, options, nil)
 	})

@@ -13,7 +13,7 @@ const wrongMargin = 0.02
 
 func (t *trial) isRight(name string) bool {
 	therapy := findTherapy(therapies, name)
-	return therapy < len(t.trueRates) && t.trueRates[therapy] >= t.bestRate-wrongMargin
+	return therapy < len(t.trueRates) && !t.unavailable.Contains(therapy) && t.trueRates[therapy] >= t.bestRate-wrongMargin
 }
 
 // rankingScore scores the answers of one method version. A leading set is right if any of its therapies is.
@@ -94,6 +94,8 @@ type rankingTarget struct {
 	measure   func(*regimeScore) float64
 	limit     float64
 	isMinimum bool
+	// isForOwnLine selects the regimes with isOwnLineScored, to which no other target applies: their rates describe other patients than their sets.
+	isForOwnLine bool
 }
 
 func getCoverage(s *regimeScore) float64 { return s.current.figures.coverage.computePercent() }
@@ -163,6 +165,9 @@ var rankingTargets = []rankingTarget{
 	}, {
 		name: "suggestions among equal therapies, %", limit: 10, appliesTo: func(s *regimeScore) bool { return s.equalRate > 0 },
 		measure: func(s *regimeScore) float64 { return 100 - s.current.escalated.computePercent() },
+	}, {
+		name: "wrong sets for the patient's own line, %", limit: 5, isForOwnLine: true, appliesTo: func(*regimeScore) bool { return true },
+		measure: func(s *regimeScore) float64 { return s.current.wrong.computePercent() },
 	},
 }
 
@@ -174,7 +179,7 @@ func (t *rankingTarget) checkWorstRegime(scores []*regimeScore, report *Report) 
 	}
 	var worst *regimeScore
 	for _, score := range scores {
-		if !t.appliesTo(score) {
+		if score.isOwnLineScored != t.isForOwnLine || !t.appliesTo(score) {
 			continue
 		}
 		if value := t.measure(score); worst == nil || math.IsNaN(value) || sign*value > sign*t.measure(worst) {

@@ -9,7 +9,7 @@ import (
 )
 
 func findRegime(name string) *regime {
-	regimes := slices.Concat(calibrationRegimes, confoundingRegimes, prescribingRegimes)
+	regimes := slices.Concat(calibrationRegimes, confoundingRegimes, prescribingRegimes, ownLineRegimes)
 	return &regimes[slices.IndexFunc(regimes, func(r regime) bool { return r.name == name })]
 }
 
@@ -75,8 +75,8 @@ func TestConfoundingStudyChecksEveryTargetRepeatably(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Checks) != 16 || !report.Checks[13].IsMet {
-		t.Errorf("expected 16 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
+	if len(report.Checks) != 17 || !report.Checks[14].IsMet {
+		t.Errorf("expected 17 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
 	}
 	options.IsTuning = true
 	first, _ := Run(options)
@@ -141,4 +141,9 @@ func TestNoiseLeavesMostSuggestions(t *testing.T) {
 	for _, name := range []string{"all recorded, with noise of variance 1", "that noise, 9 unused therapies: 30 sites, 2,000 cases"} {
 		requireWithin(t, name+": right sets", scoreNamedRegime(name, 200).current.right.computePercent(), 80, 100)
 	}
+}
+
+func TestLeaderOfOneLineRarelyGivesAWrongSet(t *testing.T) {
+	t.Parallel()
+	requireTargets(t, 100, "leader of one of two disjoint lines: 30 sites, 6,000 cases", "leader of one of three lines: 400 sites, 5,000 cases")
 }

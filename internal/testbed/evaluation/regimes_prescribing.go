@@ -32,6 +32,15 @@ func newDisjointRegime(name string, siteCount, caseCount, therapyCount int, line
 	}
 }
 
+// newBoundRegime returns a regime in which the therapies from universalCount on are given in one line only, and the last has a lead of 25 points.
+func newBoundRegime(name string, siteCount, caseCount, therapyCount, universalCount int, lines []factorLevel) regime {
+	const negligibleCrossover = 1e-6
+	return newDisjointRegime("", siteCount, caseCount, therapyCount, lines, negligibleCrossover).applyChange(func(r *regime) {
+		r.name, r.universalCount, r.isOwnLineScored = "leader of one "+name, universalCount, true
+		r.adjustRates = func(rates []float64) { rates[len(rates)-1] = min(slices.Max(rates[:len(rates)-1])+0.25, 0.95) }
+	})
+}
+
 func (r regime) applyChange(change func(*regime)) regime {
 	change(&r)
 	return r
@@ -56,6 +65,17 @@ var prescribingRegimes = []regime{
 		applyChange(func(r *regime) { r.confounders = recordedFactors }),
 	newDisjointRegime("lines, 4 equal therapies: 30 sites, 6,000 cases", 30, 6000, 4, twoUnequalLines, 0.05).
 		applyChange(func(r *regime) { r.equalRate = 0.4 }),
+	{name: "line unknown in 40%, 2 therapies: 30 sites, 2,000 cases", siteCount: 30, caseCount: 2000, tau: 0.3, therapyCount: 2, confounders: []factor{factorLine}, unknownShare: 0.4},
 	{name: "three lines: 3 sites of 3 or 4, 75% against 20%", siteCount: 3, minSiteCaseCount: 3, maxSiteCaseCount: 4, tau: 0.3, therapyCount: 3, bestUsage: 4, confounders: []factor{factorLine}, adjustRates: setStrongTherapy},
 	{name: "three lines, 75% against 40%: 20 sites, 102 cases", siteCount: 20, caseCount: 102, tau: 0.3, therapyCount: 2, confounders: []factor{factorLine}, lines: threeEqualLines, adjustRates: setModerateLead},
+}
+
+// ownLineRegimes have a leader that only the patients of one line can have.
+var ownLineRegimes = []regime{
+	newBoundRegime("of two equal lines: 30 sites, 6,000 cases", 30, 6000, 4, 3, twoEqualLines),
+	newBoundRegime("of three lines: 20 sites, 1,000 cases", 20, 1000, 3, 2, nil),
+	newBoundRegime("of two lines, with one rival: 12 sites, 2,000 cases", 12, 2000, 2, 1, twoUnequalLines),
+	newBoundRegime("of two disjoint lines: 30 sites, 6,000 cases", 30, 6000, 4, 0, twoUnequalLines),
+	newBoundRegime("of three disjoint lines: 30 sites, 6,000 cases", 30, 6000, 9, 0, nil),
+	newBoundRegime("of three lines: 400 sites, 5,000 cases", 400, 5000, 6, 5, nil),
 }

@@ -25,7 +25,8 @@ POSTERIOR_5 = json.loads("""
  "site_shift_variance":0.1, "small_shift_variance":0.03, "small_shift_weight":3.5, "large_shift_weight":0.5, "shared_shift_variance":0.5,
  "own_shift_variance":0.04, "min_compared_share":0.3, "min_usual_courses":12, "min_usual_overlap":10, "full_unusual_lag":0.1,
  "unusual_variance_ratio":5, "pattern_count":4, "min_separate_share":0.03, "first_sharpness":0.5, "surplus_deviation":0.06,
- "max_surplus_share":0.2, "explanation_bonus":15, "pattern_deviation":0.15, "likelihood_exponent":0.5, "cancelled_error_share":0.98}""")
+ "max_surplus_share":0.2, "explanation_bonus":15, "pattern_deviation":0.15, "likelihood_exponent":0.5, "cancelled_error_share":0.98,
+ "min_transferable_reach":0.6, "min_stratified_share":0.15, "min_peer_affinity":0.8}""")
 
 
 def insert_members(members: JsonObject, previous_key: str, inserted: JsonObject) -> JsonObject:
@@ -33,4 +34,4 @@ def insert_members(members: JsonObject, previous_key: str, inserted: JsonObject)
     return dict(items[:index]) | inserted | dict(items[index:])
 
 
-METHODS = {4: METHOD_4, 5: insert_members(METHOD_4, "draw_count", POSTERIOR_5) | {"version": 5, "min_rival_share": 0.2}}
+METHODS = {4: METHOD_4, 5: insert_members(METHOD_4, "draw_count", POSTERIOR_5) | {"version": 5, "min_rival_share": 0.2, "min_covered_share": 0.9}}

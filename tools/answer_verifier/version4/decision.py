@@ -1,7 +1,7 @@
 """The sections "Fit and sums" and Decision of method-4.md, and the vetoes of method 5."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Protocol
 
@@ -27,6 +27,7 @@ class Therapy:
     required_for: str
     unstated_finding: str
     objection: str
+    avoidable: bool
     majority_sufficient: bool
     add_on: bool
     backbone: bool
@@ -49,6 +50,7 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
         required_for=assessment.get("required_for", ""),
         unstated_finding=assessment.get("unstated_finding", ""),
         objection=assessment.get("objection", ""),
+        avoidable=assessment.get("avoidable", False),
         majority_sufficient=assessment.get("majority_sufficient", False),
         add_on=assessment.get("add_on", False),
         backbone=assessment.get("backbone", False),
@@ -128,6 +130,10 @@ class Decision:
         self.ranked = sorted(self.rankable & evidence.fit.shown)
 
         self.selection = Selection()
+        # Only method 5 sets these.
+        self.bound: set[int] = set()
+        self.avoided: set[int] = set()
+        self.strata_veto: Veto | None = None
         self.veto = next(self.generate_count_vetoes(), None)
         if self.veto is None:
             selection = self.select_set([companions & self.rankable for companions in self.companions])
@@ -204,11 +210,48 @@ class Decision:
 
 class DecisionVersion5(Decision):
     def select_set(self, partners: list[set[int]]) -> Selection:
+        """Set strata_veto if no set covers the strata."""
+        selection, omitted = self.select_among_others(partners, set()), set()
+        avoidable = {t.index for t in self.therapies if t.avoidable}
+        if not avoidable.isdisjoint(selection.members):
+            alternative = self.select_among_others(partners, avoidable)
+            if alternative.members and alternative.members[0] in selection.members:
+                selection, omitted, self.avoided = alternative, avoidable, avoidable.intersection(selection.members)
+        profile = self.evidence.document["profile"]
+        if not (profile.get("stage") and profile.get("line")):
+            self.bound = {t for t in self.evidence.heard_fit.bound.reach if t not in self.targeted and not self.therapies[t].required_for}
+        return self.cover_strata(selection, partners, omitted)
+
+    def find_general_member(self, members: tuple[int, ...], partners: list[set[int]]) -> int | None:
+        excluded = self.bound.union(self.foreign, *(partners[m] for m in members if m in self.bound))
+        return next((m for m in members if m not in excluded and self.evidence.fit.courses[m] >= 20), None)
+
+    def cover_strata(self, selection: Selection, partners: list[set[int]], omitted: set[int]) -> Selection:
+        strata, added, covered = self.evidence.heard_fit.bound, selection.members, 0.0
+        while not self.bound.isdisjoint(added):
+            for t in added:
+                if t in self.bound - omitted:
+                    covered, omitted = covered + strata.reach[t], omitted | strata.peers[t] & self.bound
+            if covered >= 0.9 or self.find_general_member(added, partners) is not None:
+                break
+            further = self.select_among_others(partners, omitted)
+            added, members = further.members, tuple(dict.fromkeys(selection.members + further.members))
+            if not added or len(members) > 6:
+                first = next(m for m in selection.members if m in self.bound)
+                self.strata_veto = Veto("uncovered strata", self.therapies[first], verb=self.choose_verb(first, selection.members))
+                return Selection()
+            selection = Selection(members, min(selection.probability, further.probability))
+        general = self.find_general_member(selection.members, partners)
+        if general is None or selection.members[0] not in self.bound or strata.reach[selection.members[0]] >= 0.5:
+            return selection
+        return replace(selection, members=tuple(dict.fromkeys((general, *selection.members))))
+
+    def select_among_others(self, partners: list[set[int]], omitted: set[int]) -> Selection:
         fit = self.evidence.fit
         exempt = self.targeted | {t.index for t in self.therapies if t.required_for} | (fit.observed - self.evidence.heard_fit.observed)
 
         def select_without(vetoing: set[int]) -> Selection:
-            return SelectorVersion5(fit, self.rankable, self.targeted, partners, exempt, vetoing).select_leading_set(self.foreign)
+            return SelectorVersion5(fit, self.rankable - omitted, self.targeted, partners, exempt, vetoing).select_leading_set(self.foreign)
 
         objected = {t for t in self.ranked if self.therapies[t].objection}
         selection = select_without(objected)
@@ -220,6 +263,8 @@ class DecisionVersion5(Decision):
         return "leads" if m == members[0] else "is among the leading therapies"
 
     def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:
+        if self.strata_veto:
+            yield self.strata_veto
         yield from super().generate_set_vetoes(members)
         fit = self.evidence.fit
         for t in (self.therapies[index] for index in sorted(fit.shown - self.eligible)):

@@ -7,6 +7,7 @@ from ..pooling import sum_in_order
 from .model import Cells, Effects, estimate_shifts_version4
 from .numerics import Matrix, Vector, build_zero_matrix, dot, expit, limit, logit, normalize_weights, v
 from .shifts_version5 import estimate_shifts_version5
+from .strata_version5 import BoundTherapies, find_bound_therapies
 from .sums import REMAINDER, Classification, Group, Sums
 
 SHIFT_ESTIMATORS = {4: estimate_shifts_version4, 5: estimate_shifts_version5}
@@ -49,6 +50,7 @@ class Fit:
         self.rate, self.log_odds, self.prior_variance, self.equivalent = ([0.0] * count for _ in range(4))
         self.covariance, self.R = build_zero_matrix(count, count), build_zero_matrix(count, count)
         self.confined: set[int] = set()
+        self.bound = BoundTherapies()
         self.given_in_own = {t for group in groups if group.code == sums.own for t in self.therapies if group.cells[t].N > 0}
         if groups:
             cells = Cells(groups, self.counts)
@@ -56,7 +58,9 @@ class Fit:
             self.correlation, self.residual = cells.correlation, shifts.residual
             target = compute_target(cells, own_group)
             self.set_estimates(Effects(cells, shifts), target)
-            self.allow_for_confinement(cells, target)
+            block_reaches = self.allow_for_confinement(cells, target)
+            if shifts.layout:
+                self.bound = find_bound_therapies(cells, block_reaches, shifts.layout)
             self.add_shared_errors(0.5 * cells.site_variance / self.counts.packet_count)
 
         self.weighted = [sum_in_order(group.cells[t].n for group in groups) for t in self.therapies]
@@ -104,7 +108,9 @@ class Fit:
                 self.covariance[t][modeled[j]] = dot(gradient[i], gradient[j]) - slope[i] * slope[j] * Q[i][j]
             self.covariance[t][t] += own_variance + sum_in_order(w) * slope[i]
 
-    def allow_for_confinement(self, cells: Cells, target: Vector) -> None:
+    def allow_for_confinement(self, cells: Cells, target: Vector) -> Vector:
+        """Return reach + empty for each therapy of the model."""
+        block_reaches = []
         for t in cells.therapies:
             pairs = [(share, group.cells[t]) for share, group in zip(target, cells.groups)]
             reach = sum_in_order(share * cell.compute_reach() for share, cell in pairs if cell.N > 0)
@@ -113,6 +119,8 @@ class Fit:
                 self.confined.add(t)
             d = 1.5 * max(1 - (reach + empty) / 0.33, 0)
             self.covariance[t][t] += d * d
+            block_reaches.append(reach + empty)
+        return block_reaches
 
     def add_shared_errors(self, common: float) -> None:
         """Add the errors from shared sites and shared courses to covariance, make it symmetric, and set R and equivalent."""

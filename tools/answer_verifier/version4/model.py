@@ -106,12 +106,21 @@ def compute_residual_variances(b: Vector) -> tuple[float, Vector]:
 
 
 @dataclass(frozen=True)
+class StrataLayout:
+    """The pattern_reach of method 5, and the affinities of its first pattern."""
+
+    pattern_reaches: Vector
+    affinity: Matrix
+
+
+@dataclass(frozen=True)
 class Shifts:
     """The shifts b, and the lower triangle H of their covariance."""
 
     b: Vector
     H: Matrix
     residual: float
+    layout: StrataLayout | None = None
 
 
 def estimate_shifts_version4(cells: Cells, counts: Counts) -> Shifts:

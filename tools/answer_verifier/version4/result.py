@@ -59,7 +59,7 @@ class Result:
         if not self.selection.members:
             return "none"
         first, *others = self.selection.members
-        if first in self.fit.confined or self.lacks_own_rates:
+        if first in self.fit.confined or self.lacks_own_rates or self.decision and self.decision.avoided:
             return "close"
         is_certain = not others and self.leading_probability == 0.95 and ranking_row_count >= 2 and not self.disagree
         return "clear" if is_certain and self.fit.effective[first] >= 100 and self.fit.sites[first] >= 10 else "close"

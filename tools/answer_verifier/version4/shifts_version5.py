@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from math import sqrt
 
 from ..pooling import clamp, sum_in_order
-from .model import Cells, Shifts, add_comparison_noise, build_comparison_matrix, compute_kappa, compute_residual_variances, refine_shifts
+from .model import Cells, Shifts, StrataLayout, add_comparison_noise, build_comparison_matrix, compute_kappa, compute_residual_variances, refine_shifts
 from .numerics import Cholesky, Matrix, Vector, build_zero_matrix, dot, exp, expit, limit, log, normalize_weights, to_real, v
 from .sums import Classification, Counts
 
@@ -84,6 +84,7 @@ def estimate_site_shifts(cells: Cells) -> tuple[Vector, Matrix]:
 class Hypothesis:
     likelihood: Likelihood
     log_prior: float
+    reaches: Vector
 
 
 class Strata:
@@ -174,10 +175,15 @@ class Strata:
             Z[i][j] = Z[i][j] * f[i] * f[j]
         return Z, f
 
+    def generate_reaches(self, f: Vector) -> Iterator[float]:
+        for factor, own, o, c in zip(f, self.own, self.o, self.c):
+            even = c * own / (own + o + 1e-9)
+            yield (even + 1e-9) / (max(min(factor * factor * own, c - o), even) + 1e-9)
+
     def generate_hypotheses(self) -> Iterator[Hypothesis]:
         model = self.build_pattern(self.virtual)
         for s, weight in ((0.03, 3.5), (0.3, 0.5)):
-            yield Hypothesis(Likelihood(model, self.add_own_variances(build_zero_matrix(self.T, self.T), s)), log(weight))
+            yield Hypothesis(Likelihood(model, self.add_own_variances(build_zero_matrix(self.T, self.T), s)), log(weight), [1.0] * self.T)
         total, affinity, f = sum_in_order(self.c), self.affinity, [1.0] * self.T
         if dot(self.separate, self.c) <= 0.03 * total:
             return
@@ -194,12 +200,12 @@ class Strata:
             lengths = [sqrt(self.scale * 0.5 / dot(row, row)) for row in affinity]
             rows = [[element * x for element in row] for x, row in zip(lengths, affinity)]
             C = self.add_own_variances([[dot(a, b) for b in rows] for a in rows], 0.04)
-            yield Hypothesis(Likelihood(self.build_pattern(Z), C), 15 * (1 - self.mean_weight) * explained / total - z * z / 2)
+            yield Hypothesis(Likelihood(self.build_pattern(Z), C), 15 * (1 - self.mean_weight) * explained / total - z * z / 2, list(self.generate_reaches(f)))
             affinity = [[x * x * x for x in row] for row in affinity]
 
 
-def average_hypotheses(hypotheses: list[Hypothesis], use: Vector) -> tuple[Vector, Matrix]:
-    """Return strata_mean and strata_cov."""
+def average_hypotheses(hypotheses: list[Hypothesis], use: Vector) -> tuple[Vector, Matrix, Vector]:
+    """Return strata_mean, strata_cov and pattern_reach."""
     scores = [0.5 * hypothesis.likelihood.value + hypothesis.log_prior for hypothesis in hypotheses]
     retained = [(w, hypothesis) for score, hypothesis in zip(scores, hypotheses) if (w := exp(score - max(scores))) >= 0.01]
     weights = normalize_weights([w for w, _ in retained])
@@ -210,15 +216,16 @@ def average_hypotheses(hypotheses: list[Hypothesis], use: Vector) -> tuple[Vecto
         for i, row in enumerate(cov):
             for j in range(i + 1):
                 row[j] += w * (estimate.mean[i] - mean[i]) * (estimate.mean[j] - mean[j])
-    return mean, cov
+    return mean, cov, [dot(weights, reaches) for reaches in zip(*(hypothesis.reaches for _, hypothesis in retained))]
 
 
 def estimate_shifts_version5(cells: Cells, counts: Counts) -> Shifts:
     site_mean, site_cov = estimate_site_shifts(cells)
-    strata_mean, strata_cov = average_hypotheses(list(Strata(cells, counts, site_mean).generate_hypotheses()), cells.use)
+    strata = Strata(cells, counts, site_mean)
+    strata_mean, strata_cov, pattern_reaches = average_hypotheses(list(strata.generate_hypotheses()), cells.use)
     b = [limit(x + y) for x, y in zip(site_mean, strata_mean)]
     H = [[x + y for x, y in zip(*rows)] for rows in zip(site_cov, strata_cov)]
     residual, extrapolations = compute_residual_variances(b)
     for i, extrapolation in enumerate(extrapolations):
         H[i][i] += residual + extrapolation
-    return Shifts(b, H, residual)
+    return Shifts(b, H, residual, StrataLayout(pattern_reaches, strata.affinity))

@@ -100,6 +100,8 @@ class Cell:
     AY: int = 0
     CN: int = 0
     CY: int = 0
+    EP: int = 0
+    LT: tuple[int, ...] = (0,) * 7
 
     @property
     def n(self) -> float:

@@ -21,14 +21,19 @@ class GroupVersion5(Group):
             cell, c = self.cells[t], float(course_counts[t])
             cell.UO += to_fixed(block["overlap"][t] / 16)
             cell.FO += to_fixed(c * (total - c) / total)
+            cell.EP += to_fixed(c * c / total)
+            x, full = c / (total - c), c * (total - c) / total
+            if x <= 4 and total >= 10:
+                y, w = max(1 - block["overlap"][t] / 16 / full, -1), full / (1 + 0.08 * full)
+                cell.LT = tuple(value + to_fixed(term) for value, term in zip(cell.LT, (1, w, w * x, w * y, w * x * x, w * x * y, w * y * y)))
             cell.AN += weighted_courses
             cell.AY += weighted_responders
             if block["overlap"][t] > 0:
                 cell.CN += weighted_courses
                 cell.CY += weighted_responders
-        compared, x = fit_virtual_stratum(block)
+        compared, virtual_counts = fit_virtual_stratum(block)
         if compared:
-            self.add_strata_terms(block, compared, x)
+            self.add_strata_terms(block, compared, virtual_counts)
 
     def add_strata_terms(self, block: JsonObject, compared: list[int], x: Vector) -> None:
         """Add the terms of the virtual stratum, which has x[i] courses of the therapy compared[i]."""

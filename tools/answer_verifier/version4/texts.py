@@ -13,6 +13,8 @@ HEADLINE_WARNING_CODES = ("endpoint_not_recorded", "endpoint_partly_recorded", "
 ESCALATION_WARNING_CODES = ("single_site_therapy", "resistance_variant")
 MEMBER_WARNING_CODES = {4: ("prerequisite_unconfirmed", "resistance_variant"), 5: ("prerequisite_unconfirmed", "resistance_variant", "caution")}
 LOWER_BOUND_PREFIXES = {4: "", 5: "At least "}
+STRATUM_ADVICE = "State the stage and the line."
+BOUND_MEMBER_NOTE = "It was given in only some of these patients' stages or lines, and is suggested only for those. " + STRATUM_ADVICE
 
 DIMENSION_NAMES: dict[str, str] = {"therapy_level": "regimens", "after": "earlier lines", "ecog": "ECOG"}
 
@@ -137,8 +139,10 @@ def describe_suggestion(result: Result, decision: Decision, ranking: list[Row]) 
         f"the best eligible option or within 2 points of it; the answer is no surer because {describe_limit(result, ranking)}."
     ]
     for t in members:
-        if text := join_texts([t.note if t.required_for else "", describe_combination(decision, t)]):
+        if text := join_texts([t.note if t.required_for else "", describe_combination(decision, t), BOUND_MEMBER_NOTE if t.index in decision.bound else ""]):
             sentences.append(f"{t.name}: {text}")
+    for t in (decision.therapies[index] for index in sorted(decision.avoided)):
+        sentences.append(f"{t.name} may be as good or better, but is left out of that comparison: {t.objection}.")
     return join_texts(sentences)
 
 
@@ -159,6 +163,9 @@ def describe_veto(decision: Decision, veto: Veto) -> tuple[str, str]:
         return f"{t.name} is the only eligible therapy with figures, and few patients received it", ""
     if veto.kind == "objection":
         return f"{t.name} {veto.verb}, but {t.objection}", ""
+    if veto.kind == "uncovered strata":
+        cause = f"{t.name} {veto.verb}, but was given in only some of these patients' stages or lines, and no therapy is shown to be best in the others"
+        return cause, STRATUM_ADVICE
     if veto.kind == "unstated rival":
         return f"many matching patients did better with {t.name}, so enter the result for its target {t.unstated_finding}", ""
     if veto.winner:

@@ -1,0 +1,79 @@
+package suggestion
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/posterior"
+)
+
+// A therapy that was given in only some stages or lines is no answer for the patients of the others. The packets do not say
+// which strata those are, so it is suggested only beside the best therapies of the other patients.
+
+const stratumAdvice = "State the stage and the line."
+
+// getStratumBound returns the therapies whose lead need not hold in the patient's stage and line.
+// A finding carries its therapy across strata, as it does across cancer types.
+func (r *rules) getStratumBound() (bound document.TherapySet) {
+	if r.SpansStrata {
+		for therapy := range (r.heardFit.StratumBound &^ r.targeted).All() {
+			bound.AddIf(therapy, r.Assessments[therapy].RequiredFor == "")
+		}
+	}
+	return bound
+}
+
+// coverStrata extends the leading set of c until its members were given in the strata of minCoveredShare of the patients. It returns a veto if it cannot.
+// omitted holds the therapies that the selection of c has left out.
+func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
+	bound, coveredShare := r.getStratumBound(), 0.0
+	for added := c.Therapies; slices.ContainsFunc(added, bound.Contains); {
+		for _, therapy := range added {
+			if (bound &^ omitted).Contains(therapy) {
+				coveredShare += r.heardFit.Reaches[therapy]
+				omitted |= r.heardFit.StratumPeers[therapy] & bound
+			}
+		}
+		if coveredShare >= minCoveredShare || r.findGeneralMember(added, bound) >= 0 {
+			break
+		}
+		next := r.chooseLeadingSet(omitted)
+		members := slices.Concat(c.Therapies, slices.DeleteFunc(slices.Clone(next.Therapies), func(therapy int) bool { return slices.Contains(c.Therapies, therapy) }))
+		if len(next.Therapies) == 0 || len(members) > posterior.MaxSetSize {
+			leader := c.Therapies[slices.IndexFunc(c.Therapies, bound.Contains)]
+			cause := r.Therapies[leader] + " " + r.describeRank(leader, c.Therapies) +
+				", but was given in only some of these patients' stages or lines, and no therapy is shown to be best in the others"
+			return choice{veto: &veto{cause: cause, explanation: stratumAdvice}}
+		}
+		c.Selection, added = posterior.Selection{Therapies: members, Probability: min(c.Probability, next.Probability)}, next.Therapies
+	}
+	for _, therapy := range c.Therapies {
+		c.stratumBound.AddIf(therapy, bound.Contains(therapy))
+	}
+	if index := r.findGeneralMember(c.Therapies, bound); index > 0 && bound.Contains(c.Therapies[0]) && r.heardFit.Reaches[c.Therapies[0]] < minFirstReach {
+		c.Therapies = slices.Concat(c.Therapies[index:index+1], c.Therapies[:index], c.Therapies[index+1:])
+	}
+	return c
+}
+
+// findGeneralMember returns the index of the first of members that can stand for the patients of every stratum, or -1.
+// That excludes a small row, and a therapy that is a member only as the partner of a bound one.
+func (r *rules) findGeneralMember(members []int, bound document.TherapySet) int {
+	excluded := bound | r.foreign
+	for _, therapy := range members {
+		if bound.Contains(therapy) {
+			excluded |= r.partners[therapy]
+		}
+	}
+	return slices.IndexFunc(members, func(therapy int) bool {
+		return !excluded.Contains(therapy) && r.fit.Estimates[therapy].CourseCount >= minLoneCourseCount
+	})
+}
+
+// describeBoundMember returns the sentences of a member of stratumBound, or "".
+func (d *Decision) describeBoundMember(therapy int) string {
+	if !d.stratumBound.Contains(therapy) {
+		return ""
+	}
+	return "It was given in only some of these patients' stages or lines, and is suggested only for those. " + stratumAdvice
+}

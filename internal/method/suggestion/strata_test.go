@@ -1,0 +1,52 @@
+package suggestion
+
+import (
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func decideAcrossStrata(assessments assessmentsByName, sites []evidence.SiteResult) testDecision {
+	inputs := newInputs("response", assessments, sites)
+	inputs.SpansStrata = true
+	return decideInputs(inputs)
+}
+
+func TestLeadInOneStageIsNotSuggestedForAll(t *testing.T) {
+	const escalation = "no_clear_benefit"
+	for _, test := range []struct {
+		name, expected string
+		assessments    assessmentsByName
+		strata         []string
+	}{
+		{"equal therapies elsewhere", escalation, nil, []string{"a 16/20, b 6/20", "b 9/30, c 12/%d"}},
+		{"one rival, half of the patients", escalation, nil, []string{"a 20/25, b 8/25", "b 15/%d"}},
+		{"a best therapy elsewhere", "b a", nil, []string{"a 32/40, b 16/40, c 4/20", "b 28/70, c 6/%d"}},
+		{"disjoint lines", "a c", nil, []string{"a 40/50, b 15/50", "c 25/50, d 8/%d"}},
+		{"a combination", "b d a", nil, []string{"a+d 19/20, b 10/20", "b 30/60, c 8/%d"}},
+		{"targeted", "a", assessmentsByName{"a": targeted}, []string{"a 16/20, b 6/20", "b 9/30, c 12/%d"}},
+		{"every stage", "a", nil, []string{"a 16/20, b 6/20", "a 24/30, b 9/30, c 12/%d"}},
+		{"Simpson's paradox at 9 to 1", "a", nil, []string{"a 5/5, b 35/%d", "a 24/50, b 1/5"}},
+		{"no recorded stage", "a", nil, []string{"a 16/20", "b 6/%d"}},
+		{"a third without a stage", "a", nil, []string{"a 32/40, b 12/40, c 12/%d", "a 16/20", "b 6/20", "c 6/25"}},
+	} {
+		d := decideAcrossStrata(test.assessments, newStratified(20, test.strata...))
+		if actual := summarize(d); actual != test.expected || strings.Contains(d.headline, stratumAdvice) == (test.expected == "a") {
+			t.Errorf("%s: decision = %q with the headline %q, expected %q", test.name, actual, d.headline, test.expected)
+		}
+	}
+}
+
+func TestAvoidableObjectionLeavesTheOtherLeader(t *testing.T) {
+	objected := Assessment{Standing: standingEligible, Objection: "it was adjuvant"}
+	avoidable := objected
+	avoidable.IsAvoidable = true
+	tied, ahead := newDistinct(20, "a 21/40, b 20/40, c 8/%d"), newDistinct(20, "a 34/40, b 20/40, c 8/%d")
+	d := decide("response", assessmentsByName{"a": avoidable}, tied)
+	require.Equal(t, summarize(d), "b")
+	require.Equal(t, strings.Contains(d.headline, "a may be as good or better, but is left out of that comparison: it was adjuvant."), true)
+	require.Equal(t, summarize(decide("response", assessmentsByName{"a": objected}, tied)), "no_clear_benefit")
+	require.Equal(t, summarize(decide("response", assessmentsByName{"a": avoidable}, ahead)), "no_clear_benefit")
+}

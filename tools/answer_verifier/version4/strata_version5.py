@@ -1,0 +1,58 @@
+"""The section "Stratum-bound therapies" of method-5-posterior.md."""
+
+from dataclasses import dataclass, field
+from math import sqrt
+
+from .model import Cells, StrataLayout
+from .numerics import Vector, to_real
+from .sums import Cell
+
+
+@dataclass(frozen=True)
+class BoundTherapies:
+    """reach and peers have an item for each bound therapy."""
+
+    reach: dict[int, float] = field(default_factory=dict)
+    peers: dict[int, set[int]] = field(default_factory=dict)
+
+
+class OverlapLoss:
+    """The sums of one therapy over the model's groups."""
+
+    def __init__(self, column: tuple[Cell, ...]) -> None:
+        self.UO, self.FO, self.EP = (sum(getattr(cell, name) for cell in column) for name in ("UO", "FO", "EP"))
+        self.trend = [to_real(sum(terms)) for terms in zip(*(cell.LT for cell in column))]
+        self.loss = to_real(max(self.FO - self.UO, 0))
+        self.deviation = sqrt(self.loss + 1)
+
+    def compute_intercept_limits(self) -> tuple[float, float]:
+        n, w, *sums = self.trend
+        if n < 6:
+            return 0, 1
+        x, y, xx, xy, yy = (value / w for value in sums)
+        xx, xy, yy = xx - x * x, xy - x * y, yy - y * y
+        if xx <= 0.04 * x * x:
+            return 0, 1
+        slope = xy / xx
+        d, intercept = sqrt(max(yy - slope * xy, 0) / (n - 2) * (1 + x * x / xx)), y - slope * x
+        return intercept - d, max(intercept, 0) + d / 2
+
+    def compute_reach(self, common: float) -> float:
+        even = to_real(self.EP) + 1
+        return even / (even + max((self.loss - self.deviation - common * to_real(self.FO)) / (1 - common), 0))
+
+
+def find_bound_therapies(cells: Cells, block_reaches: Vector, layout: StrataLayout) -> BoundTherapies:
+    losses, bound = [OverlapLoss(column) for column in zip(*cells.sums)], BoundTherapies()
+    if float(sum(loss.UO for loss in losses)) <= 0.15 * float(sum(loss.FO for loss in losses)):
+        return bound
+    common = min(0.85, *((loss.loss + loss.deviation) / (to_real(loss.FO) + 1e-9) for loss in losses))
+    for i, (t, loss) in enumerate(zip(cells.therapies, losses)):
+        lower, upper = loss.compute_intercept_limits()
+        reach = min(loss.compute_reach(min(common, upper)), layout.pattern_reaches[i])
+        if lower <= 0.1:
+            reach = min(reach, block_reaches[i])
+        if reach < 0.6:
+            bound.reach[t] = reach
+            bound.peers[t] = {other for other, affinity in zip(cells.therapies, layout.affinity[i]) if affinity > 0.8}
+    return bound
