@@ -31,7 +31,7 @@ The release suggests the same therapies in 33 questions. It has no figures for q
 | 34 | Capecitabine, with 5 of 30, is shown as 30% and joins the set of two regimens with 29% and 30% |
 | 45 | Radium-223 joins the set of docetaxel, without a word that it treats only bone metastases. With `liver metastases` it is not ranked, unlike in the release |
 
-The first four are open. Radium-223 now has a caution unless the profile states bone metastases.
+Questions 5 and 34 are open. [The texts of the other three](bugs/bug-three-misleading-caveats.md) are changed.
 
 ## Further passes, which were not blind
 

@@ -78,6 +78,7 @@ def main() -> int:
     with ProcessPoolExecutor(1 if len(pairs) == 1 else None) as executor:
         failure_count = list(executor.map(verify_files, *zip(*pairs))).count(False)
     print(f"{len(pairs) - failure_count} of {len(pairs)} answers reproduced byte for byte")
+    print("not checked: the clinical standings, which only oncopool verify recomputes")
     return 1 if failure_count else 0
 
 

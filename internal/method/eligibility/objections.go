@@ -8,7 +8,9 @@ import (
 )
 
 // setObjections gives each of therapies that can be ranked the cause of the first objection against it.
+// An objection to certain drugs also follows one to every therapy, because it would remain if the profile were corrected for that one.
 func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
+	var general *rule
 	for _, objection := range loadRules().Objections {
 		if !objection.objectsFor(p) {
 			continue
@@ -16,9 +18,17 @@ func setObjections(assessments []Assessment, therapies []Therapy, p *patient) {
 		for index := range assessments {
 			assessment := &assessments[index]
 			isExempt := objection.IsUnlisted && !assessment.IsUnlisted || objection.UnlessTargeted && assessment.Standing == StandingTargeted
-			if assessment.canRank() && assessment.Objection == "" && !isExempt && objection.objectsTo(&therapies[index]) {
+			isFurther := general != nil && assessment.Objection == general.Cause && len(objection.Drugs) > 0 && !slices.Equal(objection.Qualifiers, general.Qualifiers)
+			switch {
+			case !assessment.canRank() || isExempt || !objection.objectsTo(&therapies[index]):
+			case assessment.Objection == "":
 				assessment.Objection = objection.Cause
+			case isFurther:
+				assessment.Objection += "; and " + objection.Cause
 			}
+		}
+		if general == nil && len(objection.Drugs) == 0 {
+			general = objection
 		}
 	}
 }

@@ -101,3 +101,17 @@ func TestOnlyAnUntargetedDoubtAboutAnAdjuvantCourseIsAvoidable(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterLineStandardIsNamedAsSuchBeforeThoseLines(t *testing.T) {
+	for line, isExpected := range []bool{true, true, false} {
+		p := profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("KRAS:G12C"), Line: line}
+		warnings := eligibility.FindEscalationWarnings(p, definition.DefaultDefinition().Therapies, []string{"platinum"})
+		require.Equal(t, strings.Contains(warnings[0].Message, "for later lines"), isExpected)
+	}
+}
+
+func TestObjectionToADrugFollowsOneToEveryTherapy(t *testing.T) {
+	p := profile.Profile{CancerType: "IDC", Biomarkers: profile.SplitBiomarkers("ER:positive"), Qualifiers: []string{"adjuvant", "premenopausal"}}
+	objection := assessRow(p, "letrozole or anastrozole").Objection
+	require.Equal(t, strings.Contains(objection, "adjuvant treatment") && strings.Contains(objection, "ovarian suppression"), true)
+}

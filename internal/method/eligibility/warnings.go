@@ -104,9 +104,9 @@ func (p *patient) listUnlistedStandards(findings []profile.Biomarker) (warnings 
 		if !p.hasUntriedStandard(finding) {
 			continue
 		}
-		message := fmt.Sprintf("%s has a standard therapy that this network does not compare.", finding)
+		message := fmt.Sprintf("%s has %s that this network does not compare.", finding, p.describeStandard(finding))
 		if name := p.findRegimenFor(finding); name != "" {
-			message = fmt.Sprintf("%s has a standard therapy, such as %s, that only a comparison of regimens includes.", finding, name)
+			message = fmt.Sprintf("%s has %s, such as %s, that only a comparison of regimens includes.", finding, p.describeStandard(finding), name)
 		}
 		warnings = append(warnings, profile.Warning{Code: WarningUnlistedStandard, Gene: finding.Gene, Message: message})
 	}
@@ -153,7 +153,7 @@ func (p *patient) describeUnrankedStandard(finding profile.Biomarker, therapies 
 	}
 	switch {
 	case allowedName != "" && p.hasUntriedStandard(finding):
-		return allowedName, fmt.Sprintf("%s has a standard therapy, such as %s, and %s.", finding, allowedName, absence)
+		return allowedName, fmt.Sprintf("%s has %s, such as %s, and %s.", finding, p.describeStandard(finding), allowedName, absence)
 	case allowedName == "" && maintenanceName != "":
 		return "", fmt.Sprintf("With %s, %s can follow a response as maintenance, which this answer does not compare.", finding, maintenanceName)
 	}
@@ -183,6 +183,17 @@ func (p *patient) isUntriedStandard(use *rule) bool {
 // hasUntriedStandard reports whether finding selects a standard of care that has not failed for p.
 func (p *patient) hasUntriedStandard(finding profile.Biomarker) bool {
 	return slices.ContainsFunc(loadRules().Uses, func(use *rule) bool { return p.isUntriedStandard(use) && use.namesFinding(finding) })
+}
+
+// describeStandard requires hasUntriedStandard for finding.
+func (p *patient) describeStandard(finding profile.Biomarker) string {
+	isForFirstLine := func(use *rule) bool {
+		return !use.IsForLaterLines && p.isUntriedStandard(use) && use.namesFinding(finding)
+	}
+	if p.isPretreated() || slices.ContainsFunc(loadRules().Uses, isForFirstLine) {
+		return "a standard therapy"
+	}
+	return "a standard therapy for later lines"
 }
 
 // FindLeaderWarnings returns a warning for each of leaderNames, the therapies ranked or

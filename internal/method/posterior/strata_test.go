@@ -8,6 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/posterior"
 	"tolvera.example/oncopool/internal/testbed/answergen"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // fitStrata is for a profile without a stage or line.
@@ -76,12 +77,13 @@ func TestDisjointLinesRarelyGiveAWrongSet(t *testing.T) {
 	}
 }
 
-// The patients are spread at random over 25 sites and 3 lines, so few strata have the 3 patients that a comparison needs.
-func TestLargeLeadIsFoundAcrossThreeSparseLines(t *testing.T) {
+// countSparseEscalations returns, by method version, the escalations in 24 queries for 45 of 60 against 17 of 42.
+// The patients are spread at random over the sites and 3 lines, so few strata have the 3 patients that a comparison needs.
+func countSparseEscalations(siteCount int) map[int]float64 {
 	const trialCount = 480
 	random, escalationCounts := rand.New(rand.NewPCG(1, 0)), map[int]float64{}
 	for range trialCount {
-		sites := make([][]answergen.Stratum, 25)
+		sites := make([][]answergen.Stratum, siteCount)
 		for index := range sites {
 			sites[index] = answergen.NewStrata(3, 2)
 		}
@@ -98,12 +100,24 @@ func TestLargeLeadIsFoundAcrossThreeSparseLines(t *testing.T) {
 		}
 		for _, methodVersion := range []int{4, 5} {
 			if len(fitStrata(methodVersion, packets).ChooseLeadingSet(unconstrained).Therapies) == 0 {
-				escalationCounts[methodVersion]++
+				escalationCounts[methodVersion] += 24.0 / trialCount
 			}
 		}
 	}
-	requireWithin(t, "escalations in 24 queries", 24*escalationCounts[5]/trialCount, 0, 2)
-	requireWithin(t, "the same under method 4", 24*escalationCounts[4]/trialCount, 5, 24)
+	return escalationCounts
+}
+
+func TestLargeLeadIsFoundAcrossThreeSparseLines(t *testing.T) {
+	escalationCounts := countSparseEscalations(25)
+	requireWithin(t, "escalations in 24 queries", escalationCounts[5], 0, 2)
+	requireWithin(t, "the same under method 4", escalationCounts[4], 5, 24)
+}
+
+// About a quarter of the patients are then at sites below the floor.
+func TestKnownIssueLargeLeadEscalatesAtFortySmallSites(t *testing.T) {
+	escalationCount := countSparseEscalations(40)[5]
+	t.Logf("%.1f of 24 queries escalate", escalationCount)
+	require.KnownIssue(t, escalationCount <= 2, true, false)
 }
 
 func TestSiteWithNoiseWeighsNoMoreThanOneWithout(t *testing.T) {
