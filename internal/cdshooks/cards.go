@@ -104,6 +104,10 @@ func withFormLink(base card, webURL string, subject tumor) card {
 			parameters.Set(schema.Field, value)
 		}
 	}
+	if subject.profile.After == "" && len(subject.profile.PriorTherapies) > 0 {
+		// The prior therapies are sorted by name, and the form would otherwise take the last one for the latest.
+		parameters.Set("after", "any")
+	}
 	if subject.profile.Endpoint != "" {
 		parameters.Set("endpoint", string(subject.profile.Endpoint))
 	}

@@ -17,6 +17,9 @@ import (
 // maxOptionalEntryCount bounds the matches of one optional search, each of which can be an unknown term to search for.
 const maxOptionalEntryCount = 2000
 
+// pageSizeParameter replaces a server's default page size, which can be 20 resources.
+var pageSizeParameter = "&_count=" + strconv.Itoa(maxOptionalEntryCount)
+
 // search is one prefetch query. The services never call the FHIR server.
 type search struct {
 	key, template string
@@ -28,9 +31,9 @@ type search struct {
 // searches covers every resource that a card depends on. A chart also identifies tests by their names, which no list of codes can select.
 // So otherObservations has no filter, and observations keeps the coded results available if that exceeds a page.
 var searches = []search{
-	{key: "conditions", template: "Condition?patient={{context.patientId}}", isRequired: true},
-	{key: "observations", template: observationSearch + "&code=" + strings.Join(mcode.ListObservationCodes(), ","), isRequired: true},
-	{key: "otherObservations", template: observationSearch + "&_sort=-date&_count=" + strconv.Itoa(maxOptionalEntryCount)},
+	{key: "conditions", template: "Condition?patient={{context.patientId}}" + pageSizeParameter, isRequired: true},
+	{key: "observations", template: observationSearch + "&code=" + strings.Join(mcode.ListObservationCodes(), ",") + pageSizeParameter, isRequired: true},
+	{key: "otherObservations", template: observationSearch + "&_sort=-date" + pageSizeParameter},
 	newMedicationSearch("medicationAdministrations", "MedicationAdministration"),
 	newMedicationSearch("medicationRequests", "MedicationRequest"),
 	newMedicationSearch("medicationStatements", "MedicationStatement"),
@@ -39,7 +42,7 @@ var searches = []search{
 const observationSearch = "Observation?patient={{context.patientId}}&_include=Observation:specimen"
 
 func newMedicationSearch(key, resourceType string) search {
-	return search{key: key, template: resourceType + "?patient={{context.patientId}}&_include=" + resourceType + ":medication", isMedication: true}
+	return search{key: key, template: resourceType + "?patient={{context.patientId}}&_include=" + resourceType + ":medication" + pageSizeParameter, isMedication: true}
 }
 
 func listSearches(hook string) []search {

@@ -145,37 +145,66 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 	newPercentage := func(value float64) fhir.Object { return fhir.Object{"value": value, "unit": "%"} }
 	normal, latest := newNamedResult(400, "10230-1", "", "60%"), newNamedResult(5, "10230-1", "", "").With("valueCodeableConcept", nil)
 	deficient := newNamedResult(100, "79719-1", "", "Poor metabolizer")
+	newPanel := func(namesAndValues ...string) []fhir.Object {
+		var components []fhir.Object
+		for pair := range slices.Chunk(namesAndValues, 2) {
+			components = append(components, fhir.Object{"code": fhir.Object{"text": pair[0]}, "valueString": pair[1]})
+		}
+		return []fhir.Object{newNamedResult(5, "local", "DPYD genotyping", "").With("component", components)}
+	}
 	for name, test := range map[string]struct {
 		resources     []fhir.Object
 		expectedTerms string
 		hasWarning    bool
 	}{
-		"range":           {[]fhir.Object{normal, latest.With("valueRange", fhir.Object{"low": newPercentage(30), "high": newPercentage(35)})}, "reduced lvef", false},
-		"range as text":   {[]fhir.Object{normal, latest.With("valueString", "30 - 35 %")}, "reduced lvef", false},
-		"integer":         {[]fhir.Object{normal, latest.With("valueInteger", 35)}, "reduced lvef", false},
-		"fraction":        {[]fhir.Object{normal, latest.With("valueQuantity", fhir.Object{"value": 0.35, "code": "1"})}, "reduced lvef", false},
-		"upper bound":     {[]fhir.Object{normal, latest.With("valueString", "<40%")}, "reduced lvef", false},
-		"panel":           {[]fhir.Object{normal, newNamedResult(5, "echo", "Echocardiogram", "").With("component", []fhir.Object{latest.With("valueInteger", 35)})}, "reduced lvef", false},
-		"open range":      {[]fhir.Object{normal, latest.With("valueString", "45-55%")}, "", true},
-		"no value":        {[]fhir.Object{normal, latest}, "", true},
-		"later failure":   {[]fhir.Object{normal.With("valueCodeableConcept", fhir.Object{"text": "30%"}), latest.With("valueString", "poor windows")}, "reduced lvef", true},
-		"earlier failure": {[]fhir.Object{normal, newNamedResult(500, "10230-1", "", "poor windows")}, "", false},
-		"right ventricle": {[]fhir.Object{newNamedResult(5, "local", "Right ventricular ejection fraction", "40%")}, "", false},
-		"gene in value":   {[]fhir.Object{newNamedResult(5, "84413-4", "Genotype display name", "DPYD *1/*2A")}, "dpd deficiency", false},
-		"failed retest":   {[]fhir.Object{deficient, newNamedResult(5, "79719-1", "", "Test not performed")}, "dpd deficiency", true},
-		"normal genotype": {[]fhir.Object{newNamedResult(5, "79719-1", "", "Normal metabolizer")}, "", false},
-		"diagnosis code":  {[]fhir.Object{fhir.NewProblem("Z94.0", ""), fhir.NewProblem("M06.9", "")}, "autoimmune disease,organ transplant", false},
-		"diagnosis name":  {[]fhir.Object{fhir.NewProblem("", "Idiopathic pulmonary fibrosis")}, "interstitial lung disease", false},
-		"short LVEF name": {[]fhir.Object{newNamedResult(5, "local", "Echo EF Estimated", "30%"), newNamedResult(1, "local", "EF slope", "80")}, "reduced lvef", false},
-		"DPD phenotype":   {[]fhir.Object{newNamedResult(5, "local", "DPD phenotype", "Poor metabolizer")}, "dpd deficiency", false},
-		"ECOG with range": {[]fhir.Object{newNamedResult(5, "local", "ECOG Performance Status (0-5)", "4")}, "ecog 3+", false},
-		"ECOG in full":    {[]fhir.Object{newNamedResult(5, "local", "Eastern Cooperative Oncology Group performance status", "4")}, "ecog 3+", false},
-		"unread ECOG":     {[]fhir.Object{newNamedResult(5, "89247-1", "", "4 - Completely disabled")}, "", true},
-		"outdated ECOG":   {[]fhir.Object{newNamedResult(9, "89247-1", "", "bedbound"), newNamedResult(5, "89247-1", "", "1")}, "", false},
-		"opposite ECOGs":  {[]fhir.Object{newNamedResult(5, "89262-0", "", "4"), newNamedResult(5, "89247-1", "", "1")}, "", true},
-		"test kit":        {[]fhir.Object{newNamedResult(5, "local", "Pregnancy test kit", "Negative"), newNamedResult(4, "local", "Kit lot #", "AB123")}, "", false},
-		"system review":   {[]fhir.Object{newNamedResult(5, "local", "ROS Respiratory", "Negative")}, "", false},
-		"mention":         {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
+		"range":                {[]fhir.Object{normal, latest.With("valueRange", fhir.Object{"low": newPercentage(30), "high": newPercentage(35)})}, "reduced lvef", false},
+		"range as text":        {[]fhir.Object{normal, latest.With("valueString", "30 - 35 %")}, "reduced lvef", false},
+		"integer":              {[]fhir.Object{normal, latest.With("valueInteger", 35)}, "reduced lvef", false},
+		"fraction":             {[]fhir.Object{normal, latest.With("valueQuantity", fhir.Object{"value": 0.35, "code": "1"})}, "reduced lvef", false},
+		"upper bound":          {[]fhir.Object{normal, latest.With("valueString", "<40%")}, "reduced lvef", false},
+		"panel":                {[]fhir.Object{normal, newNamedResult(5, "echo", "Echocardiogram", "").With("component", []fhir.Object{latest.With("valueInteger", 35)})}, "reduced lvef", false},
+		"open range":           {[]fhir.Object{normal, latest.With("valueString", "45-55%")}, "", true},
+		"no value":             {[]fhir.Object{normal, latest}, "", true},
+		"later failure":        {[]fhir.Object{normal.With("valueCodeableConcept", fhir.Object{"text": "30%"}), latest.With("valueString", "poor windows")}, "reduced lvef", true},
+		"earlier failure":      {[]fhir.Object{normal, newNamedResult(500, "10230-1", "", "poor windows")}, "", false},
+		"right ventricle":      {[]fhir.Object{newNamedResult(5, "local", "Right ventricular ejection fraction", "40%")}, "", false},
+		"gene in value":        {[]fhir.Object{newNamedResult(5, "84413-4", "Genotype display name", "DPYD *1/*2A")}, "dpd deficiency", false},
+		"failed retest":        {[]fhir.Object{deficient, newNamedResult(5, "79719-1", "", "Test not performed")}, "dpd deficiency", true},
+		"normal genotype":      {[]fhir.Object{newNamedResult(5, "79719-1", "", "Normal metabolizer")}, "", false},
+		"diagnosis code":       {[]fhir.Object{fhir.NewProblem("Z94.0", ""), fhir.NewProblem("M06.9", "")}, "autoimmune disease,organ transplant", false},
+		"diagnosis name":       {[]fhir.Object{fhir.NewProblem("", "Idiopathic pulmonary fibrosis")}, "interstitial lung disease", false},
+		"short LVEF name":      {[]fhir.Object{newNamedResult(5, "local", "Echo EF Estimated", "30%"), newNamedResult(1, "local", "EF slope", "80")}, "reduced lvef", false},
+		"DPD phenotype":        {[]fhir.Object{newNamedResult(5, "local", "DPD phenotype", "Poor metabolizer")}, "dpd deficiency", false},
+		"ECOG with range":      {[]fhir.Object{newNamedResult(5, "local", "ECOG Performance Status (0-5)", "4")}, "ecog 3+", false},
+		"ECOG in full":         {[]fhir.Object{newNamedResult(5, "local", "Eastern Cooperative Oncology Group performance status", "4")}, "ecog 3+", false},
+		"unread ECOG":          {[]fhir.Object{newNamedResult(5, "89247-1", "", "4 - Completely disabled")}, "", true},
+		"outdated ECOG":        {[]fhir.Object{newNamedResult(9, "89247-1", "", "bedbound"), newNamedResult(5, "89247-1", "", "1")}, "", false},
+		"opposite ECOGs":       {[]fhir.Object{newNamedResult(5, "89262-0", "", "4"), newNamedResult(5, "89247-1", "", "1")}, "", true},
+		"test kit":             {[]fhir.Object{newNamedResult(5, "local", "Pregnancy test kit", "Negative"), newNamedResult(4, "local", "Kit lot #", "AB123")}, "", false},
+		"system review":        {[]fhir.Object{newNamedResult(5, "local", "ROS Respiratory", "Negative")}, "", false},
+		"carrier in a panel":   {newPanel("c.1905+1G>A", "Heterozygous", "DPYD*13", "*1/*1"), "", true},
+		"other normal gene":    {newPanel("DPYD*2A", "Heterozygous", "UGT1A1 phenotype", "Normal metabolizer"), "", true},
+		"normal panel":         {newPanel("c.1905+1G>A", "Not detected", "DPYD*13", "Wild type"), "", false},
+		"normal phenotype":     {newPanel("Phenotype", "Normal metabolizer", "Activity score", "2"), "", false},
+		"diagnosis suffix":     {[]fhir.Object{fhir.NewProblem("", "DPD deficiency (CMS/HCC)")}, "dpd deficiency", false},
+		"mention of a gene":    {[]fhir.Object{fhir.NewProblem("", "Carrier of a DPYD allele")}, "", true},
+		"mention of a term":    {[]fhir.Object{fhir.NewProblem("", "Probably cisplatin ineligible")}, "", true},
+		"UGT1A1 variant":       {[]fhir.Object{fhir.NewVariant(formatDate(5), "UGT1A1", "p.G71R")}, "", true},
+		"absent variant":       {[]fhir.Object{fhir.NewVariant(formatDate(5), "UGT1A1", "p.G71R").With("valueCodeableConcept", fhir.NewConcept("LA9634-2", ""))}, "", false},
+		"EF with a method":     {[]fhir.Object{normal, newNamedResult(5, "local", "EF (MOD-bp)", "30%")}, "reduced lvef", false},
+		"pediatric LVEF":       {[]fhir.Object{normal, newNamedResult(5, "local", "LVEF, pediatric echo", "30%")}, "reduced lvef", false},
+		"unknown EF name":      {[]fhir.Object{normal, newNamedResult(5, "local", "Stress_EF", "30%")}, "", true},
+		"EF in a narrative":    {[]fhir.Object{normal, newNamedResult(5, "local", "Conclusion", "Dilated ventricle, EF 30%")}, "", true},
+		"ECOG with a rater":    {[]fhir.Object{newNamedResult(5, "local", "ECOG PS (physician)", "4")}, "ecog 3+", false},
+		"unknown scale":        {[]fhir.Object{newNamedResult(5, "local", "Performance status", "4")}, "", true},
+		"good unknown scale":   {[]fhir.Object{newNamedResult(5, "local", "Performance status", "90"), newNamedResult(4, "local", "ECOG at triage", "1")}, "", false},
+		"coded metastasis":     {[]fhir.Object{fhir.NewProblem("C79.31", "")}, "brain metastases", false},
+		"named metastasis":     {[]fhir.Object{fhir.NewProblem("", "Cerebellar and liver metastases")}, "brain metastases,liver metastases", false},
+		"site of a metastasis": {[]fhir.Object{fhir.NewMetastasis(formatDate(5)).With("bodySite", []fhir.Object{{"text": "Liver structure"}})}, "liver metastases", false},
+		"doubtful metastasis":  {[]fhir.Object{fhir.NewProblem("", "Brain metastases versus abscess")}, "", true},
+		"denied metastasis":    {[]fhir.Object{fhir.NewProblem("", "No brain metastases")}, "", false},
+		"hormone resistance":   {[]fhir.Object{fhir.NewProblem("Z19.2", "")}, "", false},
+		"mention":              {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {
 		text, sent := newFixture(t).submitCall(newCall("pemetrexed", append(test.resources, lungCancer)...))
 		if sent == nil || strings.Join(sent.Qualifiers, ",") != test.expectedTerms || strings.Contains(text, unreadWarning) != test.hasWarning || test.hasWarning && strings.Contains(text, "normal lvef") {
@@ -203,5 +232,26 @@ func TestSelectedOrderGivesItsSettingOrAnUnknownDrugCard(t *testing.T) {
 	}
 	if text, _ := newFixture(t).submitCall(newCall("OSIMERT 80MG TAB", lungCancer)); !strings.HasPrefix(text, "The selected drug is not known") {
 		t.Errorf("got the card %q for an abbreviated drug", text)
+	}
+}
+
+func TestCodeOrBodySiteGivesAQualifier(t *testing.T) {
+	for expected, conditions := range map[string][]fhir.Object{
+		"ascending":            {fhir.NewProblem("C18.2", "Colon adenocarcinoma")},
+		"cecum":                {fhir.NewCancer("colon", "Colon adenocarcinoma").With("bodySite", []fhir.Object{{"text": "Cecum structure"}})},
+		"hepatic flexure":      {fhir.NewProblem("C18.3", "Colon adenocarcinoma")},
+		"castration resistant": {fhir.NewProblem("C61", "Prostate adenocarcinoma"), fhir.NewProblem("Z19.2", "")},
+	} {
+		if text, sent := newFixture(t).submitCall(newCall("docetaxel", conditions...)); sent == nil || !slices.Contains(sent.Qualifiers, expected) {
+			t.Errorf("got the profile %#v and the card %s, expected the qualifier %s", sent, text, expected)
+		}
+	}
+}
+
+func TestEachSearchAsksForALargePage(t *testing.T) {
+	for key, template := range buildTemplates(orderSelectHook) {
+		if !strings.HasSuffix(template, "&_count=2000") {
+			t.Errorf("the template %s of %s has no _count", template, key)
+		}
 	}
 }

@@ -38,8 +38,18 @@ type exposure struct {
 	// firstDay and lastDay cover the doses that are not perioperative. They are unknown if none has a date.
 	firstDay, lastDay timeline.Date
 	isGiven           bool
-	// hasFailed is true after a stop for lack of response.
+	// periodStart is the first day since the last pause of over maxPauseDayCount.
+	periodStart timeline.Date
+	// recordedDay is the last day on which a record shows that the drug continues. lastDay can be the estimate for an open order.
+	recordedDay timeline.Date
+	// endDay is the latest stated end.
+	endDay timeline.Date
+	// hasOpenOrder is true if lastDay is such an estimate.
+	hasOpenOrder bool
+	// hasFailed is true after a stop for lack of response, or a progression during the treatment.
 	hasFailed bool
+	// hasUnreadStopReason is that of the latest record. hasUnreadStatus is true if a disease status during the treatment is not understood.
+	hasUnreadStopReason, hasUnreadStatus bool
 	// isOpen is true if an undated record has not ended.
 	isOpen bool
 	// perioperativeStart is that of the latest dose that states an adjuvant or neoadjuvant setting. isPerioperative is the setting of the latest dose.
@@ -75,8 +85,24 @@ func readHistory(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mappin
 			}
 		}
 	}
+	for _, assessment := range chart.Assessments {
+		if assessment.Cancer == cancer {
+			outcome, err := terms.ResolveOutcome(assessment.Status)
+			for _, given := range exposures {
+				if given.coversAssessment(assessment.Date) {
+					given.hasFailed = given.hasFailed || outcome == mapping.ProgressiveDisease
+					given.hasUnreadStatus = given.hasUnreadStatus || err != nil && !assessment.IsImprovedOrStable()
+				}
+			}
+		}
+	}
 	h.classifyDrugs(exposures, selected, today)
 	return h
+}
+
+// coversAssessment reports whether a disease status of date describes the drug. One of its first cycle describes the previous regimen.
+func (e *exposure) coversAssessment(date timeline.Date) bool {
+	return e.periodStart.AddDays(cycleDayCount).IsBefore(date) && date.IsAtOrBefore(e.lastDay.AddDays(maxPauseDayCount))
 }
 
 func describeDrug(name, reason string) string { return fmt.Sprintf("%.80s (%s)", name, reason) }
@@ -134,7 +160,7 @@ func estimateLastDay(dose mcode.Dose, laterDoses []mcode.Dose, today timeline.Da
 	}
 	end := today
 	if dose.SupplyDayCount > 0 {
-		end = timeline.SelectEarlier(today, lastDay.AddDays(dose.SupplyDayCount))
+		end = timeline.SelectEarlier(today, lastDay.AddDays(min(dose.SupplyDayCount, cmp.Or(dose.ValidDayCount, dose.SupplyDayCount))))
 	}
 	isOtherProduct := func(other mcode.Dose) bool { return other.Medication.Drugs[0].Key != dose.Medication.Drugs[0].Key }
 	for _, later := range laterDoses {
@@ -150,7 +176,7 @@ func estimateLastDay(dose mcode.Dose, laterDoses []mcode.Dose, today timeline.Da
 
 // addDose requires the doses in order of their start.
 func (e *exposure) addDose(dose mcode.Dose, lastDay timeline.Date, relapses []timeline.Date) {
-	e.hasFailed = e.hasFailed || dose.HasNoResponse
+	e.hasFailed, e.hasUnreadStopReason = e.hasFailed || dose.HasNoResponse || dose.HasProgressed, dose.HasUnreadStopReason || e.hasUnreadStopReason && dose.Kind == mcode.Administered
 	hasRelapsed := slices.ContainsFunc(relapses, func(relapse timeline.Date) bool {
 		return e.perioperativeStart.IsBefore(relapse) && relapse.IsAtOrBefore(dose.Start)
 	})
@@ -161,6 +187,15 @@ func (e *exposure) addDose(dose mcode.Dose, lastDay timeline.Date, relapses []ti
 	if e.isPerioperative = dose.IsAdjuvant || dose.IsNeoadjuvant || continuesSetting; e.isPerioperative {
 		e.perioperativeEnd = timeline.SelectLater(e.perioperativeEnd, lastDay)
 	} else if e.isGiven = true; dose.Start.IsKnown {
+		if !dose.Start.IsAtOrBefore(e.lastDay.AddDays(maxPauseDayCount)) {
+			e.periodStart = dose.Start
+		}
+		if !lastDay.IsBefore(e.lastDay) {
+			e.hasOpenOrder = dose.IsOngoing && dose.Start.IsBefore(lastDay)
+		}
+		// The stated end of a replaced drug can overlap the first cycle of its successor.
+		e.recordedDay = timeline.SelectLater(e.recordedDay, timeline.SelectLater(dose.Start, dose.End.AddDays(-cycleDayCount)))
+		e.endDay = timeline.SelectLater(e.endDay, dose.End)
 		e.firstDay, e.lastDay = timeline.SelectEarlier(e.firstDay, dose.Start), timeline.SelectLater(e.lastDay, lastDay)
 	} else {
 		e.isOpen = e.isOpen || dose.IsOngoing
@@ -168,7 +203,8 @@ func (e *exposure) addDose(dose mcode.Dose, lastDay timeline.Date, relapses []ti
 }
 
 // classifyDrugs separates the prior drugs from the current regimen: the drugs that began in the last cycle, the selected drugs
-// that continue, and their partners. If the selection adds a drug, the partners that it omits have been replaced.
+// that continue, and their partners. A partner began with the regimen's latest drug, or was given since.
+// If the selection adds a drug, the partners that it omits have been replaced.
 func (h *history) classifyDrugs(exposures map[string]*exposure, selected []string, today timeline.Date) {
 	var continuedDays []timeline.Date
 	addsDrug := false
@@ -179,11 +215,22 @@ func (h *history) classifyDrugs(exposures map[string]*exposure, selected []strin
 			addsDrug = true
 		}
 	}
+	isRecent := func(given *exposure) bool {
+		return !addsDrug && slices.ContainsFunc(continuedDays, func(day timeline.Date) bool { return day.IsAtOrBefore(given.lastDay.AddDays(cycleDayCount)) })
+	}
+	var regimenStart timeline.Date
+	for _, given := range exposures {
+		if isRecent(given) && slices.ContainsFunc(continuedDays, given.periodStart.IsAtOrBefore) {
+			regimenStart = timeline.SelectLater(regimenStart, given.periodStart)
+		}
+	}
 	firstDays := map[string]timeline.Date{}
 	for name, given := range exposures {
 		isSelected := slices.Contains(selected, name)
-		isContinued := isSelected && today.IsAtOrBefore(given.lastDay.AddDays(maxPauseDayCount)) ||
-			!addsDrug && slices.ContainsFunc(continuedDays, func(day timeline.Date) bool { return day.IsAtOrBefore(given.lastDay.AddDays(cycleDayCount)) })
+		isPartner := isRecent(given) && (regimenStart.IsAtOrBefore(given.recordedDay) || today.IsBefore(given.endDay) ||
+			regimenStart.IsAtOrBefore(given.periodStart.AddDays(cycleDayCount)))
+		isCurrent := isPartner || isSelected && today.IsAtOrBefore(given.lastDay.AddDays(maxPauseDayCount)) ||
+			given.firstDay.IsKnown && !given.firstDay.AddDays(cycleDayCount).IsBefore(today)
 		switch {
 		case given.hasFailed:
 			firstDays[name] = given.firstDay
@@ -193,8 +240,12 @@ func (h *history) classifyDrugs(exposures map[string]*exposure, selected []strin
 			h.unreadItems = append(h.unreadItems, describeDrug(name, "adjuvant or neoadjuvant, and not known to have ended over a year ago"))
 		case !given.firstDay.IsKnown && (given.isOpen || isSelected):
 			h.unreadItems = append(h.unreadItems, describeDrug(name, "it has no date"))
-		case isContinued || given.firstDay.IsKnown && !given.firstDay.AddDays(cycleDayCount).IsBefore(today):
+		case isCurrent && (given.hasUnreadStatus || given.hasUnreadStopReason && !isSelected):
+			h.unreadItems = append(h.unreadItems, describeDrug(name, "it can have failed: a disease status or its stop reason is not understood"))
+		case isCurrent:
 			h.omittedDrugs = append(h.omittedDrugs, describeDrug(name, "current regimen"))
+		case isRecent(given) && given.hasOpenOrder && (given.lastDay == today || regimenStart.AddDays(cycleDayCount).IsBefore(given.lastDay)):
+			h.unreadItems = append(h.unreadItems, describeDrug(name, "its order is open, but no record shows that it continued beside the later drug"))
 		default:
 			firstDays[name] = given.firstDay
 		}

@@ -84,3 +84,42 @@ func TestCardNamesEachMedicationThatIsNoPriorTherapy(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedOrProgressingDrugIsNoCurrentRegimen(t *testing.T) {
+	erlotinib := newPastOrder(300, "erlotinib", "active")
+	ended := erlotinib.With("status", "stopped").With("dosageInstruction", []fhir.Object{{"timing": fhir.Object{"repeat": fhir.Object{
+		"boundsPeriod": fhir.Object{"start": formatDate(300), "end": formatDate(35)}}}}})
+	expired := erlotinib.With("status", "completed").With("dispenseRequest", fhir.Object{"numberOfRepeatsAllowed": 11,
+		"expectedSupplyDuration": fhir.Object{"value": 30, "code": "d"}, "validityPeriod": fhir.Object{"end": formatDate(100)}})
+	stopped := newPastOrder(40, "erlotinib", "stopped").With("statusReason", fhir.Object{"text": "Disease progression"})
+	firstCycle, folfox := newCycles("carboplatin", 21, 21), slices.Concat(newCycles("fluorouracil", 196, 14), newCycles("oxaliplatin", 196, 28))
+	for name, test := range map[string]struct {
+		selected, drug      string
+		resources           []fhir.Object
+		isPrior, hasWarning bool
+	}{
+		"second cycle":            {"carboplatin", "egfr_inhibitor", append(firstCycle, ended), true, false},
+		"second cycle of FOLFIRI": {"FOLFIRI", "platinum", append(newCycles("irinotecan", 14, 14), folfox...), true, false},
+		"added drug":              {"bevacizumab", "platinum", append(newCycles("bevacizumab", 28, 14), folfox...), false, false},
+		"open order":              {"carboplatin", "egfr_inhibitor", append(firstCycle, erlotinib), false, true},
+		"expired prescription":    {"carboplatin", "egfr_inhibitor", append(newCycles("carboplatin", 63, 7), expired), true, false},
+		"stop reason":             {"erlotinib", "egfr_inhibitor", []fhir.Object{stopped}, true, false},
+		"progression":             {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Progressive disease")}, true, false},
+		"baseline progression":    {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(295), "Progressive disease")}, false, false},
+		"unread status":           {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Patient's condition worsened")}, false, true},
+		"improvement":             {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Patient's condition improved")}, false, false},
+	} {
+		text, sent := newFixture(t).submitCall(newCall(test.selected, append(slices.Clone(test.resources), lungCancer)...))
+		if sent == nil || slices.Contains(sent.PriorTherapies, test.drug) != test.isPrior || strings.Contains(text, unreadWarning) != test.hasWarning {
+			t.Errorf("%s: got the profile %#v and the card %s, expected %+v", name, sent, text, []bool{test.isPrior, test.hasWarning})
+		}
+	}
+}
+
+func TestUnselectedDraftOrderBelongsToTheRegimen(t *testing.T) {
+	call := newCall("fluorouracil", slices.Concat(newCycles("fluorouracil", 196, 14), newCycles("oxaliplatin", 196, 14), []fhir.Object{lungCancer})...)
+	call["context"].(fhir.Object)["draftOrders"] = fhir.NewBundle(newPastOrder(0, "irinotecan", "draft"), newPastOrder(0, "fluorouracil", "draft").With("id", "order"))
+	if text, sent := newFixture(t).submitCall(call); sent == nil || !slices.Contains(sent.PriorTherapies, "platinum") {
+		t.Errorf("got the profile %#v and the card %s, expected platinum as a prior therapy", sent, text)
+	}
+}

@@ -69,14 +69,14 @@ func decodeRequest(writer http.ResponseWriter, request *http.Request, hook strin
 	return call, nil
 }
 
-// selection is what the selected draft orders state. It is empty for patient-view.
+// selection is what the draft orders state. It is empty for patient-view.
 type selection struct {
 	drugs []string
 	// settings holds qualifiers, such as "adjuvant".
 	settings []string
 }
 
-// readSelection reads the selected orders of anticancer drugs. Without any, it returns a *review.Item if an order only looks like one.
+// readSelection reads the draft orders of anticancer drugs, if one of them is selected. Otherwise it returns a *review.Item if an order only looks like one.
 func (r *hookRequest) readSelection(terms *mapping.Mapping) (selected selection, err error) {
 	if r.order.DraftOrders == nil || r.order.Selections == nil {
 		return selected, newStatusError(http.StatusBadRequest, "context.selections and context.draftOrders are required")
@@ -88,18 +88,29 @@ func (r *hookRequest) readSelection(terms *mapping.Mapping) (selected selection,
 	if err := collector.AddDocument(r.order.DraftOrders); err != nil {
 		return selected, newStatusError(http.StatusBadRequest, "context.draftOrders: %v", err)
 	}
+	isSelected := false
 	for _, key := range r.order.Selections {
 		if product := collector.FindOrderedMedication(key); product != nil && len(product.Missing) == len(product.Drugs) {
 			err = product.Missing[0]
 		} else if product != nil {
+			isSelected = true
+		}
+	}
+	if !isSelected {
+		return selected, err
+	}
+	// context.selections has only the newly selected orders, so the regimen is that of all drafts.
+	keys := collector.ListOrderKeys()
+	if len(keys) > maxSelectionCount {
+		return selected, newStatusError(http.StatusBadRequest, "the count of medication orders in context.draftOrders exceeds the limit of %d", maxSelectionCount)
+	}
+	for _, key := range keys {
+		if product := collector.FindOrderedMedication(key); product != nil {
 			for _, given := range product.Drugs {
 				selected.drugs = append(selected.drugs, given.Name)
 			}
 		}
 	}
-	if len(selected.drugs) == 0 {
-		return selected, err
-	}
-	selected.settings = collector.ListOrderSettings(r.order.DraftOrders, r.order.Selections)
+	selected.settings = collector.ListOrderSettings(r.order.DraftOrders, keys)
 	return selected, nil
 }

@@ -86,10 +86,20 @@ func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mappi
 	findings, _ := timeline.SelectFindings(results, mcode.Now)
 	base := profile.Profile{CancerType: cancer.Type, Stage: chart.GetStage(cancer, mcode.Now), TherapyLevel: settings.TherapyLevel}
 	var unsentQualifiers []string
-	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, slices.Concat(record.conditions, selected.settings), base)
+	lineage := terms.Definition.Vocabulary.Lineage(cancer.Type)
+	metastases, possibleMetastases := chart.ListMetastasisTerms(cancer)
+	stated := slices.DeleteFunc(slices.Concat(record.conditions, selected.settings, metastases), func(term string) bool {
+		return term == mcode.CastrationResistanceTerm && !slices.Contains(lineage, "PROSTATE")
+	})
+	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, slices.Concat(cancer.Names, cancer.ListSiteNames()), stated, base)
 	today := timeline.NewCalendarDay(time.Now())
 	history := readHistory(chart, cancer, terms, selected.drugs, today)
 	base.PriorTherapies = history.priorDrugs
+	for _, term := range possibleMetastases {
+		if !slices.Contains(base.Qualifiers, term) && eligibility.DependsOnQualifier(lineage, term) {
+			history.unreadItems = append(history.unreadItems, term+" (the record can deny them, or concern another cancer)")
+		}
+	}
 	if timeline.HasPoorECOG(chart.PerformanceStatuses, today) {
 		base.Qualifiers = append(base.Qualifiers, notation.PoorECOGTerm)
 	} else if timeline.HasUnclearECOG(chart.PerformanceStatuses, today) {

@@ -157,7 +157,15 @@ func (c *Cancer) merge(other *Cancer) {
 	c.firstDate, c.lastDate = getEarlierDate(c.firstDate, other.firstDate), max(c.lastDate, other.lastDate)
 	c.Names = appendDistinct(c.Names, other.Names...)
 	c.condition.isDenied = c.condition.isDenied && other.condition.isDenied
-	c.condition.siteCode = cmp.Or(c.condition.siteCode, other.condition.siteCode)
+	c.condition.siteCode, c.condition.subsite = cmp.Or(c.condition.siteCode, other.condition.siteCode), cmp.Or(c.condition.subsite, other.condition.subsite)
+}
+
+// ListSiteNames returns a diagnosis for the part of a colon cancer, which its code or bodySite can state beyond Names.
+func (c *Cancer) ListSiteNames() []string {
+	if c.condition.subsite != "" && slices.Contains(c.lineage, "BOWEL") {
+		return []string{c.condition.subsite + " colon cancer"}
+	}
+	return nil
 }
 
 // addCancers groups Conditions into tumors. The problem list and then the most specific diagnosis name each tumor.

@@ -18,6 +18,8 @@ type conditionState struct {
 	siteCode string
 	// side is "left", "right" or "".
 	side string
+	// subsite is the part of the colon that the code or bodySite states, or "".
+	subsite string
 	// isVisit is true for the diagnosis of an encounter, which says nothing of the time since.
 	isVisit, isInactive bool
 	// mayBeVisit marks a Condition without a category, which is a visit if the chart has entries of a problem list (isProblem).
@@ -174,8 +176,17 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	if len(codes) > 0 {
 		isDistant := slices.ContainsFunc(codes, func(code string) bool { return !strings.HasPrefix(code, "C77") })
 		read.condition.spreadState = spreadState{isSpread: true, isDistant: isDistant, isInOrgan: slices.ContainsFunc(codes, organCodePattern.MatchString)}
+		if isDistant {
+			read.condition.sites = cmp.Or(findCodedSites(codes), named.sites)
+		}
+		if isDistant && kind == kindSpread { // One code covers the brain and its meninges, and a name can list further organs.
+			read.condition.sites += named.sites + classifyMetastasis(bodySite).sites
+		}
 	} else if isDecided && kind == kindSpread {
 		read.condition.spreadState = classifyMetastasis(slices.Concat(c.tokenizeTexts(conditionLexicon, diagnosis.Names...), bodySite))
+	}
+	if item.ClinicalStatus.hasCode("inactive", "resolved") {
+		read.condition.sites = ""
 	}
 	isRelevant := kind != kindNone || named.mentionsCancer && !isDecided
 	if isRelevant && len(unresolvedNames) > 0 || kind == kindCancer && named.isDenied {
@@ -195,6 +206,9 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	}
 	read.nameItem, read.reviewItems = read.reviewItems, ""
 	read.condition.readStatus(item)
+	if kind == kindCancer {
+		read.condition.subsite = findSubsite(item)
+	}
 	c.readConditionStage(&read, item.Stage)
 	return read
 }
@@ -217,4 +231,32 @@ func findSide(diagnosis concept, tokens tokenList) string {
 		}
 	}
 	return cmp.Or(tokens.listRoles("left", "right")...)
+}
+
+// sitesByCode holds the organs of secondary cancers and the parts of the colon, by the first four characters of their ICD-10 codes.
+var sitesByCode = map[string]string{
+	"C780": "lung", "C782": "pleura", "C786": "peritoneum", "C787": "liver", "C793": "brain", "C795": "bone", "C797": "adrenal",
+	"C180": "cecum", "C182": "ascending", "C183": "hepatic flexure", "C184": "transverse", "C185": "splenic flexure", "C186": "descending", "C187": "sigmoid",
+}
+
+// findCodedSites returns the values of sitesByCode for codes, each followed by a space.
+func findCodedSites(codes []string) (sites string) {
+	for _, code := range codes {
+		if site := sitesByCode[code[:min(len(code), 4)]]; site != "" {
+			sites += site + " "
+		}
+	}
+	return sites
+}
+
+var subsitePattern = lazyregexp.New(`cecum|(?:a|de)scending|transverse|(?:hepatic|splenic) flexure|\bsigmoid|right|left`)
+
+// findSubsite returns the value of conditionState.subsite.
+func findSubsite(item *resource) string {
+	concepts := append([]concept{item.Code}, decodeList[concept](item.BodySite)...)
+	var sites string
+	for _, site := range concepts {
+		sites += findCodedSites(listICDCodes(site))
+	}
+	return subsitePattern.Get().FindString(sites + strings.ToLower(joinNames(concepts[1:]...)))
 }

@@ -1,6 +1,10 @@
 package mcode
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
 
 // spreadState is what a Condition states about a metastasis or a relapse.
 type spreadState struct {
@@ -10,11 +14,14 @@ type spreadState struct {
 	isInOrgan bool
 	// isUnclear is set if the record can also deny the spread.
 	isUnclear bool
+	// sites holds the words for the organs of an active metastasis, each followed by a space.
+	sites string
 }
 
 func (s *spreadState) addState(other spreadState) {
 	s.isSpread, s.isDistant, s.isRelapse = s.isSpread || other.isSpread, s.isDistant || other.isDistant, s.isRelapse || other.isRelapse
 	s.isInOrgan, s.isUnclear = s.isInOrgan || other.isInOrgan, s.isUnclear || other.isUnclear
+	s.sites += other.sites
 }
 
 // conditionName is the meaning of one name of a Condition.
@@ -88,7 +95,20 @@ func (n *conditionName) readCancerWord(tokens tokenList, cancerIndex int) {
 // classifyMetastasis returns a distant metastasis unless all of sites are lymph nodes.
 func classifyMetastasis(sites tokenList) spreadState {
 	isInOrgan := sites.hasRole("organ", "distant")
-	return spreadState{isSpread: true, isInOrgan: isInOrgan, isDistant: isInOrgan || !sites.hasRole("nodal") || sites.hasRole("site", roleUnknown)}
+	state := spreadState{isSpread: true, isInOrgan: isInOrgan, isDistant: isInOrgan || !sites.hasRole("nodal") || sites.hasRole("site", roleUnknown)}
+	for index, item := range sites {
+		// In "hepatic lymph nodes" the organ only locates the nodes.
+		if slices.Contains([]string{"organ", "site", "distant", roleUnknown}, item.role) && !sites[index+1:min(index+2, len(sites))].hasRole("nodal") {
+			state.sites += cmp.Or(siteNamesByWord[item.entry], strings.ReplaceAll(item.entry, "_", " ")) + " "
+		}
+	}
+	return state
+}
+
+// siteNamesByWord translates the words of lexicon.txt that the profile grammar has under another name.
+var siteNamesByWord = map[string]string{
+	"cerebral": "brain", "cerebrum": "brain", "cerebellar": "brain", "cerebellum": "brain", "intracranial": "brain",
+	"meninges": "leptomeningeal", "meningeal": "leptomeningeal", "omentum": "peritoneal", "omental": "peritoneal",
 }
 
 // removeDeniedSpreads returns a copy of tokens without each clause that is nothing but a denied or suspected spread.

@@ -142,6 +142,8 @@ func (c *Collector) readObservation(item *resource) content {
 		return c.readOtherScale(item)
 	case item.Code.hasCode(ecogCodes...) || item.Code.hasCode(ecogGradeCodes...) || item.Code.namesECOG():
 		return c.readECOG(item)
+	case item.Code.mentionsPerformanceStatus():
+		return c.readUnknownScale(item)
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):

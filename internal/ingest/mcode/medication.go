@@ -56,6 +56,8 @@ type DoseState struct {
 	IsAdjuvant, IsAdvanced, IsNeoadjuvant bool
 	// SupplyDayCount is how long a prescription lasts unless it is stopped, or 0.
 	SupplyDayCount int32
+	// ValidDayCount is how long the last fill that the prescription's validityPeriod permits can last, or 0.
+	ValidDayCount int32
 	// IsStartEstimated is true for an order to administer a drug that has only the date on which it was written.
 	IsStartEstimated bool
 	// HasUnresolvedReason is true if it is unknown whether the drug treats a cancer of the chart, and in which setting.
@@ -63,6 +65,9 @@ type DoseState struct {
 	hasSymptomReason    bool
 	// HasNoResponse is true if the treatment was stopped for lack of response.
 	HasNoResponse bool
+	// HasProgressed is true if it was stopped for a progression, which can follow a response.
+	HasProgressed       bool
+	HasUnreadStopReason bool
 }
 
 type quantity struct {
@@ -86,6 +91,7 @@ type dosage struct {
 type dispenseRequest struct {
 	NumberOfRepeatsAllowed int       `json:"numberOfRepeatsAllowed"`
 	ExpectedSupplyDuration *quantity `json:"expectedSupplyDuration"`
+	ValidityPeriod         period    `json:"validityPeriod"`
 }
 
 // maxSupplyDayCount bounds the supply of a prescription, and stands for an unknown one.
@@ -93,13 +99,30 @@ const maxSupplyDayCount = 365
 
 // getSupplyDayCount returns how long a prescription lasts with its refills, or 0 if it is not dispensed for a period.
 func (r *resource) getSupplyDayCount() int32 {
-	if r.DispenseRequest == nil || *r.DispenseRequest == (dispenseRequest{}) {
+	if r.DispenseRequest == nil || r.DispenseRequest.NumberOfRepeatsAllowed == 0 && r.DispenseRequest.ExpectedSupplyDuration == nil {
 		return 0
 	}
-	if duration := r.DispenseRequest.ExpectedSupplyDuration; duration != nil && duration.Value != nil && *duration.Value > 0 {
+	return r.DispenseRequest.countSupplyDays(1 + float64(r.DispenseRequest.NumberOfRepeatsAllowed))
+}
+
+// getValidDayCount returns the value of DoseState.ValidDayCount.
+func (r *resource) getValidDayCount() int32 {
+	if r.DispenseRequest == nil {
+		return 0
+	}
+	stated := r.readOrderDates()
+	start, end := cmp.Or(stated.start, stated.recorded), r.DispenseRequest.ValidityPeriod.End
+	if truncateDates(&start, &end) != nil || !toRange(start).IsAtOrBefore(toRange(end)) {
+		return 0
+	}
+	return min(toRange(end).Last-toRange(start).First+r.DispenseRequest.countSupplyDays(1), maxSupplyDayCount)
+}
+
+func (d *dispenseRequest) countSupplyDays(fillCount float64) int32 {
+	if duration := d.ExpectedSupplyDuration; duration != nil && duration.Value != nil && *duration.Value > 0 {
 		unitDayCounts := map[string]float64{"d": 1, "day": 1, "wk": 7, "week": 7, "mo": 30, "month": 30}
 		if unitDayCount := unitDayCounts[strings.TrimSuffix(strings.ToLower(cmp.Or(duration.Code, duration.Unit)), "s")]; unitDayCount > 0 {
-			return int32(max(1, min(*duration.Value*unitDayCount*(1+float64(r.DispenseRequest.NumberOfRepeatsAllowed)), maxSupplyDayCount)))
+			return int32(max(1, min(*duration.Value*unitDayCount*fillCount, maxSupplyDayCount)))
 		}
 	}
 	return maxSupplyDayCount
@@ -149,7 +172,7 @@ func readDrug(item *resource) (read content) {
 func (c *Collector) readDose(item *resource) content {
 	read := readDrug(item)
 	read.kind, read.isCancerRelated = kindDose, item.hasProfile("mcode-cancer-related-medication")
-	read.dose = DoseState{Kind: getDoseKind(item), IsOngoing: item.isOngoing(), SupplyDayCount: item.getSupplyDayCount()}
+	read.dose = DoseState{Kind: getDoseKind(item), IsOngoing: item.isOngoing(), SupplyDayCount: item.getSupplyDayCount(), ValidDayCount: item.getValidDayCount()}
 	c.readReasons(&read, item)
 	c.readSource(&read, item)
 	c.readStopReasons(&read, item)

@@ -15,8 +15,10 @@ import (
 // This file reads the conditions of a patient that exclude a drug. Only CDS Hooks needs them: they select no patients, so imports do not.
 
 const (
-	reducedLVEFTerm = "reduced lvef"
-	normalLVEFTerm  = "normal lvef"
+	// CastrationResistanceTerm is the qualifier for the ICD-10-CM code Z19.2. It describes only a prostate cancer.
+	CastrationResistanceTerm = "castration resistant"
+	reducedLVEFTerm          = "reduced lvef"
+	normalLVEFTerm           = "normal lvef"
 	// minNormalLVEF is in percent.
 	minNormalLVEF = 50
 )
@@ -37,8 +39,20 @@ var patientTests = []patientTest{
 	{"UGT1A1", nil, lazyregexp.New(`UGT1A1`), true},
 	{"LVEF", strings.Fields("10230-1 18043-0 18044-8 18045-5 18046-3 18047-1 18048-9 18049-7 77889-4 77890-2 77891-0 77892-8 " +
 		"79990-8 79991-6 79992-4 79993-2 8806-2 8807-0 8808-8 8809-6 8810-4 8811-2 8812-0 250908004"),
-		lazyregexp.New(`(?m)LV[ -]?EF|EJECTION FRACTION|^(ECHO )?EF([ (),%]|ESTIMATED|CALCULATED|BIPLANE|SIMPSON|[23]D)*$`), false},
+		lazyregexp.New(`(?m)LV[ -]?EF|EJECTION FRACTION|^` + ejectionMethodPattern + `\bEF\b` + ejectionMethodPattern + `$`), false},
 }
+
+// ejectionMethodPattern matches the words that can accompany EF in the name of the left ventricle's ejection fraction.
+const ejectionMethodPattern = `(?:[ (),%'-]|LEFT|VENTRIC(?:LE|ULAR)|ECHO|MUGA|MRI|ESTIMATED|CALCULATED|VISUAL|BIPLANE|BP|MOD|SIMPSON'?S?|TEICH(?:HOLZ)?|METHOD|BY|[23]D|A[24]C)*`
+
+var (
+	// ejectionMentionPattern matches any other text that can state an LVEF.
+	ejectionMentionPattern = lazyregexp.New(`\b(?:LV)?EF\b|EJECTION FRACTION`)
+	// riskSuffixPattern matches the mark of a hierarchical condition category, which record systems append to a diagnosis.
+	riskSuffixPattern = lazyregexp.New(`(?: *\((?:(?:CMS|HHS)[/ -])?HCC\))+$`)
+	// variantNamePattern matches a star allele, a coding change or a dbSNP id.
+	variantNamePattern = lazyregexp.New(`(?i)\*\d|\b[cp]\.|\brs\d`)
+)
 
 // excludingDiagnoses holds the diagnoses that imply a qualifier. name matches the phrase that states one, and code an ICD-10 code without its dot.
 var excludingDiagnoses = []struct {
@@ -61,7 +75,7 @@ func ReadPatientConditions(bundles ...json.RawMessage) (terms, unread []string) 
 	for _, entry := range listBundleEntries(bundles...) {
 		switch item := &entry.Resource; {
 		case item.isVoid():
-		case item.ResourceType == "Observation" && !item.isVariant(): // A variant is a finding.
+		case item.ResourceType == "Observation" && (!item.isVariant() || !isAbsentVariant(item)):
 			observations = append(observations, item)
 		case item.ResourceType == "Condition" && !item.ClinicalStatus.hasCode("inactive", "resolved"):
 			found, doubts := readExcludingDiagnosis(item.Code)
@@ -80,24 +94,39 @@ func ReadPatientConditions(bundles ...json.RawMessage) (terms, unread []string) 
 // readExcludingDiagnosis accepts a code or a whole name. Further words can deny the diagnosis, so such a name is unread.
 func readExcludingDiagnosis(diagnosis concept) (terms, unread []string) {
 	names := diagnosis.toTerm().Names
-	for _, name := range names {
-		if term := notation.FindConditionTerm(name); term != "" {
+	mentions := map[string]string{} // a term to a name that mentions it
+	for index, name := range names {
+		names[index] = riskSuffixPattern.ReplaceAllString(name, "")
+		if term := notation.FindConditionTerm(names[index]); term != "" {
 			terms = append(terms, term)
 		}
+		for _, term := range notation.ListMentionedExclusions(name) {
+			mentions[term] = name
+		}
+		for term, test := range map[string]patientTest{"dpd deficiency": patientTests[0], "ugt1a1 deficiency": patientTests[1]} {
+			if test.isNamedBy(concept{Text: name}) {
+				mentions[term] = name
+			}
+		}
+	}
+	if slices.Contains(listICDCodes(diagnosis), "Z192") {
+		terms = append(terms, CastrationResistanceTerm)
 	}
 	for _, candidate := range excludingDiagnoses {
 		isStated := slices.ContainsFunc(listICDCodes(diagnosis), func(code string) bool { return candidate.code.FindStringIndex(code) != nil })
-		var mention string
 		for _, name := range names {
 			folded := strings.TrimSuffix(strings.ToLower(name), ", unspecified")
 			if span := candidate.name.FindStringIndex(folded); span != nil {
-				mention, isStated = name, isStated || span[1]-span[0] == len(folded)
+				mentions[candidate.term], isStated = name, isStated || span[1]-span[0] == len(folded)
 			}
 		}
 		if isStated {
 			terms = append(terms, candidate.term)
-		} else if mention != "" && !slices.Contains(terms, candidate.term) {
-			unread = append(unread, fmt.Sprintf("the diagnosis %.80q (it can mean %s)", mention, candidate.term))
+		}
+	}
+	for term, name := range mentions {
+		if !slices.Contains(terms, term) {
+			unread = append(unread, fmt.Sprintf("the diagnosis %.80q (it can mean %s)", name, term))
 		}
 	}
 	return terms, unread
@@ -107,42 +136,104 @@ func readExcludingDiagnosis(diagnosis concept) (terms, unread []string) {
 type patientResult struct {
 	day, text, term string
 	isRead          bool
+	// isMention is true if the value can belong to another test. It is then not read.
+	isMention bool
 }
 
-// otherChamberPattern matches the ejection fractions other than the left ventricle's.
-var otherChamberPattern = lazyregexp.New(`RIGHT|\bRV\b|ATRI|GALLBLADDER`)
+// otherChamberPattern matches the ejection fractions other than the left ventricle's, unless leftVentriclePattern matches too.
+var (
+	otherChamberPattern  = lazyregexp.New(`\b(?:RIGHT|RV|[LR]A|ATRI(?:AL|UM)|GALL ?BLADDER|GB)\b`)
+	leftVentriclePattern = lazyregexp.New(`\bLV(?:EF)?\b|LEFT VENTRIC`)
+)
+
+// matchesName reports whether pattern matches a name of concepts that is not that of another ejection fraction.
+func (t patientTest) matchesName(pattern interface{ MatchString(string) bool }, concepts ...concept) bool {
+	name := strings.ReplaceAll(strings.ToUpper(joinNames(concepts...)), "_", " ")
+	return pattern.MatchString(name) && (t.isInherited || !otherChamberPattern.MatchString(name) || leftVentriclePattern.MatchString(name))
+}
 
 func (t patientTest) isNamedBy(concepts ...concept) bool {
-	name := strings.ToUpper(joinNames(concepts...))
-	return hasAnyCode(concepts, t.codes...) || t.namePattern.MatchString(name) && !otherChamberPattern.MatchString(name)
+	return hasAnyCode(concepts, t.codes...) || t.matchesName(t.namePattern, concepts...)
 }
 
-// listResults returns a result for each Observation and component whose code, gene or value names t, whatever the type of its value.
+var absentVariantPattern = lazyregexp.New(`(?i)^(?:absent|negative|not (?:detected|present))$`)
+
+func isAbsentVariant(item *resource) bool {
+	return item.ValueCodeableConcept.hasCode("LA9634-2") || slices.ContainsFunc(item.listValueTexts(), absentVariantPattern.MatchString)
+}
+
+// listResults returns the results of each Observation whose code, gene, component or value names t, whatever the type of its value.
 func (t patientTest) listResults(observations []*resource) (results []patientResult) {
+	readResults := t.readMeasurements
+	if t.isInherited {
+		readResults = t.readGenotype
+	}
 	for _, item := range observations {
+		values := slices.DeleteFunc(append([]codedValue{item.codedValue}, item.Component...), func(value codedValue) bool {
+			return len(value.listValueTexts()) == 0 || value.Code.hasCode(geneCode)
+		})
 		isNamed := t.isNamedBy(append(item.listComponents(geneCode), item.Code)...)
-		var values [][]string
-		for index, value := range append([]codedValue{item.codedValue}, item.Component...) {
-			texts := value.listValueTexts()
-			if len(texts) > 0 && !value.Code.hasCode(geneCode) && (index == 0 && isNamed || t.isNamedBy(value.Code) || t.isInherited && (isNamed || t.isNamedBy(value.getValue()))) {
-				values = append(values, texts)
-			}
+		found := readResults(values, isNamed)
+		if isNamed && len(found) == 0 {
+			found = []patientResult{{}}
 		}
-		if t.isInherited && len(values) > 0 { // The components of a genotype describe one result.
-			values = [][]string{slices.Concat(values...)}
-		} else if isNamed && len(values) == 0 {
-			values = [][]string{nil}
-		}
-		for _, texts := range values {
-			result := patientResult{day: item.getEffectiveDay(), text: strings.Join(texts, ", ")}
-			for _, text := range texts {
-				term, isRead := t.parseValue(text)
-				result.term, result.isRead = cmp.Or(result.term, term), result.isRead || isRead
-			}
+		for _, result := range found {
+			result.day = item.getEffectiveDay()
 			results = append(results, result)
 		}
 	}
 	return results
+}
+
+// parseTexts reads the spellings of one value.
+func (t patientTest) parseTexts(texts []string) patientResult {
+	result := patientResult{text: strings.Join(texts, ", ")}
+	for _, text := range texts {
+		term, isRead := t.parseValue(text)
+		result.term, result.isRead = cmp.Or(result.term, term), result.isRead || isRead
+	}
+	return result
+}
+
+// readMeasurements returns a result for each of values that t names. A value that only mentions an ejection fraction is unread, unless it is normal.
+func (t patientTest) readMeasurements(values []codedValue, _ bool) (results []patientResult) {
+	for _, value := range values {
+		if t.isNamedBy(value.Code) {
+			results = append(results, t.parseTexts(value.listValueTexts()))
+		} else if t.matchesName(ejectionMentionPattern, value.Code, value.getValue()) {
+			if result := t.parseTexts(value.listValueTexts()); result.term != normalLVEFTerm {
+				results = append(results, patientResult{text: joinNames(value.Code) + ": " + result.text, isMention: true})
+			}
+		}
+	}
+	return results
+}
+
+// readGenotype returns at most one result, because the values of an Observation describe one genotype. isNamed is true if the Observation names t.
+// The result is read if a value is abnormal, if one states that the whole gene is normal, or if each one is normal.
+func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientResult {
+	var unreadTexts []string
+	valueCount, isGeneNormal := 0, false
+	for _, value := range values {
+		namesValue := func(test patientTest) bool { return test.isNamedBy(value.Code, value.getValue()) }
+		if !namesValue(t) && (!isNamed || slices.ContainsFunc(patientTests, namesValue)) {
+			continue
+		}
+		valueCount++
+		texts, isOneVariant := value.listValueTexts(), variantNamePattern.MatchString(joinNames(value.Code))
+		switch result := t.parseTexts(texts); {
+		case result.term != "":
+			return []patientResult{result}
+		case result.isRead:
+			isGeneNormal = isGeneNormal || !isOneVariant && normalPhenotypePattern.MatchString(result.text)
+		case !isOneVariant || !slices.ContainsFunc(texts, absentVariantPattern.MatchString):
+			unreadTexts = append(unreadTexts, result.text)
+		}
+	}
+	if valueCount == 0 {
+		return nil
+	}
+	return []patientResult{{text: strings.Join(unreadTexts, ", "), isRead: isGeneNormal || len(unreadTexts) == 0}}
 }
 
 // selectTerms returns the terms of the latest readable results, or of all if t is inherited, and describes the unread results that can outdate them.
@@ -155,7 +246,7 @@ func (t patientTest) selectTerms(results []patientResult) (terms, unread []strin
 	}
 	for _, result := range results {
 		switch {
-		case result.day != "" && result.day < latestDay:
+		case result.day != "" && (result.day < latestDay || result.isMention && result.day == latestDay):
 		case !result.isRead:
 			unread = append(unread, fmt.Sprintf("the %s result %.80q", t.name, result.text))
 		case result.term != "":
@@ -170,6 +261,8 @@ func (t patientTest) selectTerms(results []patientResult) (terms, unread []strin
 
 var (
 	normalGenotypePattern = lazyregexp.New(`(?i)^(?:(?:dpyd|ugt1a1):? ?)?(?:(?:\*1/\*1|(?:normal|extensive) metaboli[sz]er|wild[ -]?type)[ ,()]*)+$`)
+	// normalPhenotypePattern finds the results of normalGenotypePattern that describe the whole gene.
+	normalPhenotypePattern = lazyregexp.New(`(?i)\*1/\*1|metaboli[sz]er`)
 	// percentagePattern has the groups comparator, lower bound and upper bound.
 	percentagePattern = lazyregexp.New(`(?i)^(?:lvef:? *)?([<>]=?)? *(\d+(?:\.\d+)?) *%?(?: *(?:-|–|to) *(\d+(?:\.\d+)?) *%?)?$`)
 )

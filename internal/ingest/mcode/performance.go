@@ -24,6 +24,7 @@ var (
 	karnofskyCodes = []string{"89243-0"}
 	// ecogNamePattern matches a whole name of the scale. ECoG is also an electrocorticogram, whose value is no score.
 	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|eastern co-?operative oncology group|zubrod|who|ps|performance|status|scale|score|grade|assessment|finding|result|value|` +
+		`physician|provider|clinician|nurse|nursing|rated|assessed|by|current|` +
 		`observable entity|0 ?(-|to) ?[45])[ /():,-]*)+$`)
 )
 
@@ -38,6 +39,24 @@ func (c concept) mentionsAny(words ...string) bool {
 
 func (c concept) namesECOG() bool {
 	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, ecogNamePattern.MatchString)
+}
+
+// performanceMentionPattern matches a name that can be that of a performance status.
+var performanceMentionPattern = lazyregexp.New(`\b(?:ECOG|[Ee]cog)(?:\b|_)|(?i:operative oncology group|zubrod|performance (?:status|score|scale))`)
+
+func (c concept) mentionsPerformanceStatus() bool {
+	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "performance s") && performanceMentionPattern.MatchString(joinNames(c))
+}
+
+// readUnknownScale reads a score whose name is only partly understood. It gives no ECOG. Unless its value
+// excludes a poor status as an ECOG score or a percentage, it is an unread status, which outdates the earlier ones.
+func (c *Collector) readUnknownScale(item *resource) content {
+	const minAmbulatoryPercentage = 60
+	term := item.getScoreTerm()
+	score := c.readScore(term)
+	percentage, _ := strconv.ParseFloat(strings.TrimSuffix(cmp.Or(term.Names...), "%"), 64) // 0 for any other text
+	isHarmless := !score.hasPoorECOG && score.reviewItems == "" || percentage >= minAmbulatoryPercentage
+	return content{kind: kindPerformance, isOtherScale: isHarmless, note: "the name of the performance status is not understood, so its score is not used"}
 }
 
 // readOtherScale makes a Karnofsky or Lansky score a review item, because the tables that convert it to an ECOG score disagree.
@@ -93,6 +112,9 @@ func (r *resource) getScoreTerm() mapping.Term {
 // addPerformanceStatus lets an untranslated score of another scale neither hide an ECOG score nor count toward the limits of the review.
 func (b *chartBuilder) addPerformanceStatus(origin Origin, read *content) {
 	b.addUnresolvedTerms(origin.Key, read.reviewItems, !read.isOtherScale)
+	if read.note != "" {
+		b.Notes = append(b.Notes, Note{Key: origin.Key, TestName: "a performance status", Reason: read.note})
+	}
 	if !read.isOtherScale || read.ecog != "" || read.hasPoorECOG {
 		b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
 	}

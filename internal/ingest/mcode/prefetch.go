@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
@@ -39,6 +40,16 @@ func listBundleEntries(bundles ...json.RawMessage) (entries []*bundleEntry) {
 		}
 	}
 	return slices.DeleteFunc(entries, func(item *bundleEntry) bool { return item == nil })
+}
+
+// ListOrderKeys returns the key of each MedicationRequest. It must precede TakeExport.
+func (c *Collector) ListOrderKeys() (keys []string) {
+	for _, item := range c.orderedRecords {
+		if item.hasType("MedicationRequest") {
+			keys = append(keys, item.key)
+		}
+	}
+	return keys
 }
 
 // ListOrderSettings returns the qualifiers "adjuvant" and "neoadjuvant" that the selected orders state. draftOrders must have passed AddDocument.
@@ -118,4 +129,30 @@ func (c *Chart) HasRelapseStatus(cancer *Cancer) bool {
 		name := strings.Join(item.Status.Names, "\n")
 		return item.Cancer == cancer && !item.Date.IsAtOrBefore(toRange(stageDate)) && relapseStatusPattern.MatchString(name) && !deniedStatusPattern.MatchString(name)
 	})
+}
+
+var favorableTrendPattern = lazyregexp.New(`(?i)^(?:patient(?:'s)? condition )?(?:improv(?:ed|ing)|responding|stable)$`)
+
+// IsImprovedOrStable reports whether the status is one of those two trends of mCODE. They are no response categories, but exclude a progression.
+func (a Assessment) IsImprovedOrStable() bool {
+	return slices.Contains(a.Status.Codes, "268910001") || slices.Contains(a.Status.Codes, "359746009") || slices.ContainsFunc(a.Status.Names, favorableTrendPattern.MatchString)
+}
+
+// ListMetastasisTerms returns the qualifiers, such as "liver metastases", for the sites of the active metastases of cancer.
+// possibleTerms holds those of the records that can also deny the metastasis, or belong to another cancer.
+func (c *Chart) ListMetastasisTerms(cancer *Cancer) (terms, possibleTerms []string) {
+	for _, item := range c.spreads {
+		cancers := item.cancers
+		if cancers == nil {
+			cancers = filterCancers(c.Cancers, func(other *Cancer) bool { return other == cancer || other.IsActive && other.Type != "BCC" })
+		}
+		switch found := notation.ListMetastasisTerms(item.sites); {
+		case !slices.Contains(cancers, cancer):
+		case item.isUnclear || len(cancers) > 1:
+			possibleTerms = appendDistinct(possibleTerms, found...)
+		default:
+			terms = appendDistinct(terms, found...)
+		}
+	}
+	return terms, possibleTerms
 }

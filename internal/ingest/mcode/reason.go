@@ -100,7 +100,9 @@ func (c *Collector) readStopReasons(read *content, item *resource) {
 		tokens, isUnderstood := c.resolveConcept(mapping.StopReasons, stopReasonLexicon, reason)
 		if !isUnderstood {
 			read.addReviewItem(mapping.StopReasons, reason.toMappingKeys())
+			read.dose.HasUnreadStopReason = true
 		}
+		read.dose.HasProgressed = read.dose.HasProgressed || isUnderstood && tokens.hasRole("progression")
 		read.dose.HasNoResponse = read.dose.HasNoResponse || isUnderstood && tokens.hasRole("ineffective")
 		if read.dose.Kind == Ordered && tokens.hasRole("refused") {
 			read.exclusion = "the order ended because the drug was refused or not available, so it is not known to have been given"

@@ -45,6 +45,23 @@ var loadConditionPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)^ *(?:` + alternatives[1:] + `) *(?:[,;\n]|\.?$|\. )`)
 })
 
+// loadExclusionPattern has one group for each of conditions that can exclude a drug, and matches at any position.
+var loadExclusionPattern = sync.OnceValue(func() *regexp.Regexp {
+	alternatives := ""
+	for _, c := range conditions[:slices.IndexFunc(conditions, func(c condition) bool { return c.term == "adjuvant" })] {
+		alternatives += "|(" + c.pattern + ")"
+	}
+	return regexp.MustCompile(`(?i)\b(?:` + alternatives[1:] + `)(?:\W|$)`)
+})
+
+// ListMentionedExclusions returns the qualifiers that can exclude a drug, for the statements anywhere in text. The other words can deny them.
+func ListMentionedExclusions(text string) (terms []string) {
+	for _, groups := range loadExclusionPattern().FindAllStringSubmatch(text, -1) {
+		terms = append(terms, conditions[slices.IndexFunc(groups[1:], func(group string) bool { return group != "" })].term)
+	}
+	return terms
+}
+
 // FindConditionTerm returns the qualifier for the statement at the start of text, such as "cisplatin-ineligible", or "".
 func FindConditionTerm(text string) string {
 	groups := loadConditionPattern().FindStringSubmatch(text)

@@ -207,6 +207,11 @@ func listSpreadTerms(spread string) (terms []string) {
 	return terms
 }
 
+// ListMetastasisTerms returns the terms, such as "liver metastases", for the words of sites.
+func ListMetastasisTerms(sites string) []string {
+	return slices.DeleteFunc(listSpreadTerms(sites), func(term string) bool { return !strings.HasSuffix(term, "metastases") })
+}
+
 // loadInnerSpreadPattern is spreadPattern at any position.
 var loadInnerSpreadPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(strings.TrimSuffix(spreadPattern.String(), "$")) })
 
