@@ -39,7 +39,7 @@ precise_product AS (
   GROUP BY 1, 2
 ),
 local_route AS (
-  SELECT '\m(topical|cutaneous|ophthalmic|intravitreal|intraocular|intravesical|pyelocal[iy]ceal)' AS pattern
+  SELECT '\m(topical|(?<!(sub|per)[- ])cutaneous|ophthalmic|intravitreal|intraocular|intravesical|pyelocal[iy]ceal)' AS pattern
 ),
 local_product AS (
   SELECT concept_id_1 AS product_id
@@ -55,7 +55,9 @@ exposure AS (
     -- The end is a required column, so an ETL stores a far date for an open one.
     CASE WHEN drug_exposure_end_date <= current_date + 366 THEN drug_exposure_end_date END AS stated_end_date,
     coalesce(record_type.concept_name ~* 'self.?report|survey', false) AS is_reported,
-    coalesce(record_type.concept_name ~* 'prescri|dispens|order|pharmacy|medication list', false) AS is_supply
+    coalesce(record_type.concept_name ~* 'prescri|dispens|order|pharmacy|medication list', false) AS is_supply,
+    -- Each refill of a dispensed drug has its own row.
+    CASE WHEN record_type.concept_name !~* 'dispens|pharmacy|claim|administ' OR record_type.concept_name IS NULL THEN nullif(greatest(refills, 0), 0) END AS refill_count
   FROM drug_exposure
   JOIN concept_ancestor ON descendant_concept_id = drug_concept_id
   JOIN anticancer_ingredient ingredient ON ingredient.concept_id = ancestor_concept_id
@@ -72,15 +74,21 @@ exposure AS (
 dose AS (
   SELECT person_id, drug, start_date, bool_and(is_reported) AS is_reported,
     max(greatest(start_date, stated_end_date, start_date + least(supply_day_count, 366) - 1)) AS supply_end_date,
-    max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date
+    max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date,
+    max(start_date + least(coalesce(supply_day_count, nullif(stated_end_date - start_date, 0) + 1, 90) * (refill_count + 1.0), 366)::integer - 1)
+      FILTER (WHERE refill_count IS NOT NULL) AS refill_end_date,
+    min(start_date) OVER (PARTITION BY person_id, drug) AS first_date
   FROM exposure
   GROUP BY 1, 2, 3
 ),
 -- A drug's doses form one period until a gap of over 90 days. The importer joins the periods into regimens and lines.
+-- The refills of a prescription bridge the time until its renewal, unless another drug has started meanwhile.
 dose_with_gap AS (
-  SELECT *, start_date - max(supply_end_date) OVER (
-    PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS gap_day_count
+  SELECT *, start_date - greatest(max(supply_end_date) OVER earlier_own_dose,
+    CASE WHEN max(first_date) OVER earlier_dose <= max(start_date) OVER earlier_own_dose + 28 THEN max(refill_end_date) OVER earlier_own_dose END) AS gap_day_count
   FROM dose
+  WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING),
+    earlier_dose AS (PARTITION BY person_id ORDER BY start_date GROUPS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
 ),
 numbered_dose AS (
   SELECT *, count(*) FILTER (WHERE gap_day_count > 90) OVER (PARTITION BY person_id, drug ORDER BY start_date) AS period_number
@@ -129,7 +137,10 @@ fact AS NOT MATERIALIZED (
   FROM (
     SELECT person_id, measurement_concept_id, measurement_source_concept_id, measurement_date, value_as_concept_id, value_source_value, value_as_number FROM measurement
     UNION ALL
-    SELECT person_id, observation_concept_id, observation_source_concept_id, observation_date, value_as_concept_id, NULL, value_as_number FROM observation
+    -- A de-identified extract can lack the text columns, whose names then resolve to absent_text.
+    SELECT stated.* FROM (SELECT NULL::text AS value_as_string, NULL::text AS value_source_value) AS absent_text, LATERAL (
+      SELECT person_id, observation_concept_id, observation_source_concept_id, observation_date, value_as_concept_id,
+        coalesce(nullif(trim(value_as_string), ''), value_source_value), value_as_number FROM observation) AS stated
     UNION ALL
     SELECT person_id, condition_concept_id, condition_source_concept_id, condition_start_date, NULL, NULL, NULL FROM condition_occurrence
   ) AS stored (person_id, standard_id, source_id, fact_date, value_id, source_value, number)
@@ -138,13 +149,17 @@ fact AS NOT MATERIALIZED (
 negative_result AS (
   SELECT '^(negative|absent|not detected|none detected|undetected|not present|no|none|false|wild.?type|0(\.0*)?)$' AS pattern
 ),
+positive_result AS (
+  SELECT '^(positive|pos|present|detected|confirmed|yes|y|true)$' AS pattern
+),
 spread_concept AS (
-  SELECT concept_id, concept_code ~* '(^|AJCC/UICC-|FIGO-)Stage-4[A-C]?\d?$' AS is_stage
+  SELECT concept_id, concept_name, concept_code ~* '(^|AJCC/UICC-|FIGO-)Stage-4[A-C]?\d?$' AS is_stage
   FROM concept
   WHERE vocabulary_id IN ('ICD10', 'ICD10CM', 'ICD10GM') AND concept_code ~ '^C7[89]'
     OR vocabulary_id = 'Cancer Modifier' AND (concept_code ~* '(^|AJCC/UICC-|FIGO-)(Stage-4[A-C]?\d?|M1[a-d]?\d?)$'
       OR concept_class_id = 'Metastasis' AND concept_name !~* '\m(no|without|regional)\M' AND (concept_name !~* 'lymph node' OR concept_name ~* 'distant'))
 ),
+-- A value must affirm the concept or repeat it. Any other can deny it, or state that it was not assessed.
 -- A C77 code, for the lymph nodes, can map to a metastasis too.
 spread AS (
   SELECT person_id, min(fact_date) AS first_date, min(fact_date) FILTER (WHERE is_stage) AS stage_four_date
@@ -152,19 +167,23 @@ spread AS (
   CROSS JOIN LATERAL (VALUES (standard_id), (source_id)) AS coding (concept_id)
   JOIN spread_concept USING (concept_id)
   LEFT JOIN concept source ON source.concept_id = source_id
-  CROSS JOIN negative_result
-  WHERE fact_date > '1970-01-01' AND coalesce(result_name, '') !~* pattern AND coalesce(result_name, '') !~* '^(unknown|indeterminate|equivocal|suspected)'
-    AND coalesce(source.concept_code, '') !~ '^C77'
+  CROSS JOIN positive_result
+  WHERE fact_date > '1970-01-01' AND coalesce(source.concept_code, '') !~ '^C77'
+    AND (result_name IS NULL OR result_name ~* pattern OR result_name ~* '^(1(\.0*)?|[cp]?M1[a-d]?\d?|(stage[ -]?)?IV[A-C]?\d?|stage[ -]?4[A-C]?\d?)$'
+      OR is_stage AND result_name ~* '^4([A-C]\d?|\.0*)?$' OR result_name = source.concept_code
+      OR length(result_name) > 3 AND strpos(lower(' ' || spread_concept.concept_name || ' '), lower(' ' || result_name || ' ')) > 0
+      OR value_id IN (SELECT concept_id FROM spread_concept))
   GROUP BY person_id
 ),
 -- The concept names the finding, so it needs no value.
 variant AS (
   SELECT DISTINCT person_id, fact_date, concept_name, concept_class_id, split_part(concept_name, ' ', 1) AS gene,
-    CASE WHEN result_name !~* '^(positive|present|detected|yes|true)$' THEN result_name END AS unclear_result
+    CASE WHEN result_name !~* positive_result.pattern THEN result_name END AS unclear_result
   FROM fact
   JOIN concept ON concept_id = standard_id AND vocabulary_id = 'OMOP Genomic'
   CROSS JOIN negative_result
-  WHERE coalesce(result_name, '') !~* pattern
+  CROSS JOIN positive_result
+  WHERE coalesce(result_name, '') !~* negative_result.pattern
 ),
 counted_variant AS (
   SELECT *, count(*) OVER (PARTITION BY person_id, fact_date, gene, concept_class_id) AS class_count,

@@ -76,6 +76,9 @@ func TestCardNamesEachMedicationThatIsNoPriorTherapy(t *testing.T) {
 		"recent adjuvant":   {[]fhir.Object{withReason(newPastOrder(100, "cisplatin", "completed"), "adjuvant")}, "cisplatin", unreadWarning},
 		"earlier adjuvant":  {[]fhir.Object{withReason(order, "adjuvant")}, "erlotinib", omittedLabel},
 		"other drug":        {[]fhir.Object{withName("examplerol")}, "examplerol", omittedLabel},
+		"canceled order":    {[]fhir.Object{order.With("status", "cancelled")}, "erlotinib", omittedLabel},
+		"ended plan":        {[]fhir.Object{order.With("intent", "plan")}, "erlotinib", unreadWarning},
+		"reported plan":     {[]fhir.Object{order.With("intent", "plan").With("reportedBoolean", true)}, "egfr", "Prior therapies"},
 		"current treatment": {newCycles("cisplatin", 3, 3), "cisplatin", omittedLabel},
 	} {
 		text, _ := newFixture(t).submitCall(newCall("pemetrexed", append(test.resources, lungCancer)...))

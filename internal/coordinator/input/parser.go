@@ -22,8 +22,9 @@ var placeholders = []string{"", "-", "–", "—", "n/a", "na", "none", "nil", "
 // untreatedPattern matches the statement that there is no prior therapy.
 var untreatedPattern = lazyregexp.New(`(?i)^(((treatment|therapy|tx)[ -])?na[iï]ve|(previously )?untreated|no prior (therapy|treatment))$`)
 
-// therapyItemPattern matches an item of a list of therapies. The comma in a dose such as "1,000 mg" or "2,5 mg" is no separator.
-var therapyItemPattern = lazyregexp.New(`(?:\d(?:,\d{3}\b|,\d+ ?mg)+|[^,;\r\n])+`)
+// therapyItemPattern matches an item of a list of therapies. The comma in a dose such as "1,000 mg" or "2,5 mg" is no separator,
+// and nor is one in parentheses or brackets.
+var therapyItemPattern = lazyregexp.New(`(?:\((?:[^()\r\n]|\([^()\r\n]*\))*\)|\[[^\[\]\r\n]*\]|\d(?:,\d{3}\b|,\d+ ?mg)+|[^,;\r\n])+`)
 
 // Parser parses text with a network's definition.
 type Parser struct {

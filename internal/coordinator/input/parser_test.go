@@ -51,3 +51,8 @@ func TestRecurrenceAndRiskGroupAreQualifiers(t *testing.T) {
 		}
 	}
 }
+
+func TestCommaInParenthesesSeparatesNoTherapies(t *testing.T) {
+	const text = "neoadjuvant (docetaxel (Taxotere), carboplatin; trastuzumab), lapatinib (stopped, tucatinib"
+	require.Equal(t, fmt.Sprintf("%q", SplitTherapies(text)), `["neoadjuvant (docetaxel (Taxotere), carboplatin; trastuzumab)" "lapatinib (stopped" "tucatinib"]`)
+}

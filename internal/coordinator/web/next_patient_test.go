@@ -168,3 +168,9 @@ func TestCommaInADoseSeparatesNoPriorTherapies(t *testing.T) {
 	b.waitForText("#prior-therapy-items", "Capecitabine 1,000 mg", "Gemcitabine 1,250 mg", "Irinotecan")
 	b.waitUntil(`document.querySelectorAll("#prior-therapy-items li").length === 3`)
 }
+
+func TestCommaInParenthesesSeparatesNoPriorTherapies(t *testing.T) {
+	_, b := openForm(t, "cancer_type=IDC&prior_therapy=neoadjuvant+(docetaxel,+carboplatin),+lapatinib")
+	b.waitForText("#prior-therapy-items", "(docetaxel, carboplatin)", "Lapatinib")
+	b.waitUntil(`document.querySelectorAll("#prior-therapy-items li").length === 2`)
+}

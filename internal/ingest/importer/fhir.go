@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
@@ -41,7 +42,7 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 		}
 		if err := files.readFile(path, func(input io.Reader) error { return addFile(collector, input) }); err != nil {
 			if path != root {
-				err = fmt.Errorf("%s: %w", name, err)
+				err = fmt.Errorf("%s: %w", formatFileName(name), err)
 			}
 			return err
 		}
@@ -58,6 +59,14 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 	}
 	result.addServerWarnings(collector)
 	return addCollectedResources(collector, terms, result)
+}
+
+// formatFileName quotes a name that has a separator of a message, so that a refresh can redact all of it.
+func formatFileName(name string) string {
+	if strings.ContainsAny(name, ":\"\n") {
+		return strconv.Quote(name)
+	}
+	return name
 }
 
 // addServerWarnings reports what a server says about its own export.
@@ -91,7 +100,7 @@ func listFHIRFiles(root string, result *Result) ([]string, error) {
 		case hasFHIRExtension(name):
 			paths = append(paths, filepath.Join(root, name))
 		case getExtension(name) == gzipExtension:
-			return fmt.Errorf("%s is compressed, and is not named *.json.gz or *.ndjson.gz; decompress it first", name)
+			return fmt.Errorf("%s is compressed, and is not named *.json.gz or *.ndjson.gz; decompress it first", formatFileName(name))
 		default:
 			result.addNote(name, "the file is not read")
 		}

@@ -186,6 +186,15 @@ func (i chartImporter) listUnreadResults(chart *mcode.Chart, cancer *mcode.Cance
 	return results
 }
 
+func (i chartImporter) listResponseDates(chart *mcode.Chart, cancer *mcode.Cancer) (dates []timeline.Date) {
+	for _, assessment := range chart.Assessments {
+		if outcome, err := i.terms.ResolveOutcome(assessment.Status); assessment.Cancer == cancer && err == nil && isResponse(outcome) {
+			dates = append(dates, assessment.Date)
+		}
+	}
+	return dates
+}
+
 // unattributedRangeDayCount widens the start of a dose that may treat another cancer beyond a usable
 // start. The dose then forms no regimen, and withdraws every line and outcome that would depend on it.
 const unattributedRangeDayCount = 31
@@ -210,7 +219,7 @@ func (i chartImporter) addDose(history *cancerHistory, chart *mcode.Chart, dose 
 	case dose.Kind == mcode.Reported:
 		administration.DropReason = "the medication is only reported or was given elsewhere, so another hospital may count it"
 	case dose.HasNoResponse && administration.HasUsableStart():
-		history.assessments = append(history.assessments, timeline.Assessment{Date: chart.FindStopDate(&dose), IsProgression: true})
+		history.assessments = append(history.assessments, timeline.Assessment{Date: chart.FindStopDate(&dose, i.listResponseDates(chart, dose.Cancers[0])), IsProgression: true})
 	}
 	for _, missing := range dose.Medication.Missing {
 		administration.DropReason = i.reportError(missing, dose.Key, history.patientID)

@@ -107,3 +107,21 @@ func TestOMOPQueryFollowsTheVocabularies(t *testing.T) {
 	result := require.Value(readFiles(t, map[string]string{"cases.csv": text}, "cases.csv", ""))
 	require.Equal(t, fmt.Sprint(result.Courses[len(result.Courses)-1].Biomarkers, len(result.ReviewEntries)), "[KRAS:G12C] 1")
 }
+
+func TestOMOPQueryReadsRefillsAndValues(t *testing.T) {
+	newClient := startPostgreSQL(t)
+	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-f", "testdata/omop_conventions.sql", "-f", "testdata/omop_values.sql"))
+	_, rows, _ := strings.Cut(strings.NewReplacer(",8140/3-C34.1,,,", " ", ",,2023-01-01", "").Replace(runProgram(t, newClient("-f", omopQueryPath))), "\n")
+	require.Equal(t, rows, `1 erlotinib,advanced,,2020-02-01,2020-07-25
+2 erlotinib,advanced,,2020-02-01,2020-02-01
+2 erlotinib,advanced,,2020-07-25,2020-07-25
+3 erlotinib,advanced,,2020-02-01,2020-02-01
+3 carboplatin,advanced,,2020-04-01,2020-04-01
+3 erlotinib,advanced,,2020-07-25,2020-07-25
+4 erlotinib,advanced,,2020-02-01,2020-07-25
+5 trastuzumab,advanced,,2020-02-01,2020-02-01
+6 carboplatin,adjuvant,,2020-02-01,2020-02-01
+7 carboplatin,adjuvant,,2020-02-01,2020-02-01
+8 carboplatin,adjuvant,,2020-02-01,2020-02-01
+`)
+}

@@ -18,6 +18,18 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 	omitted := dose.With("status", "not-done")
 	prescription := fhir.NewOrder("2020-05-01", "erlotinib")
 	progression := fhir.NewDiseaseStatus("2020-04-01", "Progressive disease")
+	plan := order.With("reasonCode", []fhir.Object{{"text": "adjuvant"}})
+	withReason := func(reason fhir.Object) fhir.Object {
+		return prescription.With("meta", nil).With("reasonCode", []fhir.Object{reason})
+	}
+	withCondition := func(code, name string) []fhir.Object {
+		condition := fhir.NewProblem(code, name).With("id", "reason")
+		if code == "" {
+			condition["code"] = fhir.Object{"text": name}
+		}
+		return []fhir.Object{condition, prescription.With("reasonReference", fhir.NewReferences("Condition/reason"))}
+	}
+	const adjuvant = "LUAD /1 cisplatin ?FS []"
 	const alone, followed = "LUAD /1 cisplatin ?SS []", "LUAD /1 cisplatin ?FS [];LUAD /2 "
 	for name, test := range map[string]struct {
 		resources []fhir.Object
@@ -46,6 +58,20 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 			fhir.NewOrder("2020-01-10", "cisplatin").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response,
 			fhir.NewAdministration("2020-03-10", "cisplatin"), fhir.NewAdministration("2020-05-10", "cisplatin"),
 		}, "LUAD /1 cisplatin SSS []"},
+		"setting of a plan":            {[]fhir.Object{plan.With("intent", "plan"), dose.With("request", request)}, adjuvant},
+		"setting of a canceled order":  {[]fhir.Object{plan.With("status", "cancelled"), dose.With("request", request)}, adjuvant},
+		"setting of a contained order": {[]fhir.Object{dose.With("request", fhir.Object{"reference": "#order"}).With("contained", []fhir.Object{plan})}, adjuvant},
+		"setting of an order's plan": {[]fhir.Object{
+			plan.With("id", "plan").With("intent", "plan"), order.With("basedOn", fhir.NewReferences("MedicationRequest/plan")), dose.With("request", request),
+		}, adjuvant},
+		"cycle of orders":          {[]fhir.Object{order.With("basedOn", fhir.NewReferences("MedicationRequest/order")), dose.With("request", request)}, followed + "docetaxel ?SS []"},
+		"plan":                     {[]fhir.Object{prescription.With("intent", "plan")}, alone},
+		"reported plan":            {[]fhir.Object{prescription.With("intent", "plan").With("reportedBoolean", true).With("dosageInstruction", []fhir.Object{{"timing": fhir.Object{"event": []string{"2020-05-01"}}}})}, adjuvant},
+		"status code":              {[]fhir.Object{withReason(fhir.NewProblem("Z79.899", "Other long term (current) drug therapy")["code"].(fhir.Object))}, followed + "erlotinib ?SS []"},
+		"neutral reason":           {[]fhir.Object{withReason(fhir.Object{"text": "Systemic therapy"})}, followed + "erlotinib ?SS []"},
+		"status Condition":         {withCondition("Z15.89", "EGFR gene mutation"), followed + "erlotinib ?SS []"},
+		"transplant status":        {withCondition("Z94.0", ""), alone},
+		"unknown Condition":        {withCondition("", "EGFR positive"), "LUAD /1 cisplatin ??S []"},
 		"corrected to progression": {[]fhir.Object{response.With("status", "preliminary"), progression.With("status", "corrected")}, "LUAD /1 cisplatin FSS []"},
 		"corrected to response":    {[]fhir.Object{response.With("status", "amended"), progression.With("id", "1")}, "LUAD /1 cisplatin SSS []"},
 		"contradictory scans":      {[]fhir.Object{response, progression}, alone},
@@ -157,4 +183,22 @@ func TestEntryForPunctuationDoesNotApplyToAnEmptyCell(t *testing.T) {
 	text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\na,LUAD,,1,cisplatin,-,\nb,LUAD,,1,docetaxel,,\n"
 	result, err := readFiles(t, map[string]string{"a.csv": text}, "a.csv", "outcomes = {'-' = 'PD'}")
 	requireRegimens(t, result, err, "LUAD /1 cisplatin F?? []")
+}
+
+func TestStopWithoutAnEndFollowsTheRecordedResponse(t *testing.T) {
+	stopped := fhir.NewOrder("2020-01-10", "erlotinib").With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", ""))
+	result, err := readResources(t, stopped, response)
+	require.NoError(t, err)
+	require.Equal(t, result.Courses[0].IsResponder(), true)
+	// The response belongs to the next treatment, and the stop is still a failure.
+	result, err = readResources(t, stopped, fhir.NewAdministration("2020-03-01", "docetaxel"), response)
+	requireRegimens(t, result, err, "LUAD /1 erlotinib FF? []", "LUAD /2 docetaxel S?? []")
+}
+
+func TestMissedVisitIsNoContact(t *testing.T) {
+	visit := fhir.Object{"resourceType": "Encounter", "subject": firstDose["subject"], "status": "finished", "period": fhir.Object{"start": "2021-06-01"}}
+	for name, expected := range map[string]string{"Office Visit": "SSS", "No Show": "S??"} {
+		result, err := readResources(t, firstDose, response, visit.With("type", []fhir.Object{{"text": name}}))
+		requireRegimens(t, result, err, "LUAD /1 cisplatin "+expected+" []")
+	}
 }

@@ -275,11 +275,15 @@ func (b *chartBuilder) resolveTargets(item *record, read *content) (named []*Can
 		for _, cancer := range b.cancersByKey[key] {
 			isNamed[cancer] = true
 		}
-		if isCancerRelated, isPresent := b.otherConditions[key]; isCancerRelated {
+		switch other, isPresent := b.otherConditions[key]; {
+		case other.isCancerRelated:
 			isRelated = true
-		} else if isPresent {
+		case read.kind == kindDose && other.statesNoDisease:
+		case read.kind == kindDose && other.nameItem != "":
+			exclusion = cmp.Or(exclusion, reasonUnknownCondition)
+		case isPresent:
 			exclusion = reasonOtherCondition
-		} else if read.kind == kindDose && strings.HasPrefix(key, "Condition/") {
+		case read.kind == kindDose && strings.HasPrefix(key, "Condition/"):
 			exclusion = reasonAbsentCondition
 		}
 	}
@@ -295,7 +299,10 @@ func (b *chartBuilder) resolveTargets(item *record, read *content) (named []*Can
 	return nil, isRelated, exclusion
 }
 
-const reasonAbsentCondition = "the reason is a Condition that the export lacks"
+const (
+	reasonAbsentCondition  = "the reason is a Condition that the export lacks"
+	reasonUnknownCondition = "the reason is a Condition that is not known to be another disease"
+)
 
 func (b *chartBuilder) resolveReasonCode(read *content, hasRelatedReference bool) (named []*Cancer, isRelated bool, exclusion string) {
 	resolved := b.resolveDiagnosis(read.reason)

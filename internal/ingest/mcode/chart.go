@@ -93,6 +93,12 @@ type chartSource struct {
 	hasEncounter bool
 }
 
+// otherCondition holds the fields of content that matter to the resources that refer to a Condition.
+type otherCondition struct {
+	isCancerRelated, statesNoDisease bool
+	nameItem                         stringList
+}
+
 type chartBuilder struct {
 	*Collector
 	*Chart
@@ -101,8 +107,8 @@ type chartBuilder struct {
 	sortedRecords []*record
 	// cancersByKey has several cancers for a Condition that fits more than one.
 	cancersByKey map[string][]*Cancer
-	// otherConditions says of every other Condition whether it concerns cancer, as a metastasis does.
-	otherConditions map[string]bool
+	// otherConditions has every other Condition.
+	otherConditions map[string]otherCondition
 	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
 	exclusionsByKey map[string]string
 	// isPathogenicByKey and isAmbiguousByKey mark the variants with such an implication.
@@ -118,7 +124,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	}
 	b := &chartBuilder{
 		Collector: c, Chart: &Chart{PatientID: patientID, HasPatient: source.patient != nil, HasEncounter: source.hasEncounter, LastContact: toRange(source.contactDate)},
-		cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]bool{}, exclusionsByKey: map[string]string{},
+		cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]otherCondition{}, exclusionsByKey: map[string]string{},
 		isPathogenicByKey: map[string]bool{}, isAmbiguousByKey: map[string]bool{},
 	}
 	if birth := toRange(person.birthDate); birth.IsBefore(b.latestDay) {
@@ -150,6 +156,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	}
 	b.dateOrdersByDoses()
 	b.removeWithheldOrders()
+	b.addVoidDoses()
 	b.removeReplacedAssessments()
 	if len(b.Cancers) > 1 {
 		b.attributeDosesByDrug()
@@ -187,7 +194,7 @@ func (b *chartBuilder) addReferenceTargets(records []*record) {
 			}
 			conditions = append(conditions, b.newCancer(item))
 		case item.hasType("Condition"):
-			b.otherConditions[item.key] = read.isCancerRelated
+			b.otherConditions[item.key] = otherCondition{read.isCancerRelated, read.statesNoDisease, read.nameItem}
 		case read.kind == kindImplication:
 			for _, target := range item.references.Value().focus.listItems() {
 				key := b.resolveReference(target)
@@ -231,7 +238,9 @@ func (b *chartBuilder) addFact(item *record) {
 	origin := Origin{Key: item.key, Date: cmp.Or(b.cleanDate(stated.start), b.cleanDate(stated.recorded))}
 	switch read.kind {
 	case kindNone, kindImplication:
-		b.addUnresolvedTerms(item.key, read.reviewItems, read.isAmbiguous)
+		if !read.isVoidDose { // Its terms matter only to the doses that inherit them.
+			b.addUnresolvedTerms(item.key, read.reviewItems, read.isAmbiguous)
+		}
 	case kindSpread:
 		b.addUnresolvedTerms(item.key, read.reviewItems, read.condition.isUnclear)
 		named, _, _ := b.resolveTargets(item, &read)

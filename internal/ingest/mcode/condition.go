@@ -185,6 +185,9 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	} else if isDecided && kind == kindSpread {
 		read.condition.spreadState = classifyMetastasis(slices.Concat(c.tokenizeTexts(conditionLexicon, diagnosis.Names...), bodySite))
 	}
+	if !read.isCancerRelated {
+		c.classifyOtherCondition(&read, item.Code)
+	}
 	if item.ClinicalStatus.hasCode("inactive", "resolved") {
 		read.condition.sites = ""
 	}

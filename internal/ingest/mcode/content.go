@@ -54,9 +54,15 @@ type content struct {
 	isCancerRelated, hasCancerReason bool
 	// isWithheld is set for an administration or a statement which says that the drug was not given.
 	isWithheld bool
-	condition  conditionState
-	dose       DoseState
-	result     testResult
+	// isVoidDose is set for a medication record that is void but not retracted, and isEndedPlan for a plan that is completed or stopped.
+	isVoidDose, isEndedPlan bool
+	// hasInheritedReason is set for a medication whose reason is that of its order.
+	hasInheritedReason bool
+	// statesNoDisease is set for a Condition that is a status or a sign. One that is not known to be another disease has a nameItem.
+	statesNoDisease bool
+	condition       conditionState
+	dose            DoseState
+	result          testResult
 	// isPathogenic and isAmbiguous are those of an implication's classification.
 	isPathogenic, isAmbiguous bool
 	// ifPathogenic is set for a variant with unread genes, and holds if an implication classifies it as pathogenic.
@@ -100,10 +106,11 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content, 
 	case "Condition":
 		read = c.readCondition(item)
 	default:
-		if item.ResourceType == "Medication" || item.isVoid() || c.readsOnlyProducts {
-			read = readDrug(item) // for references to it, and for FindOrderedMedication
-			read.isWithheld = !c.readsOnlyProducts && !isTestData && (item.Status == "not-done" || item.Status == "not-taken")
-			return read, true
+		if item.ResourceType == "Medication" || item.isVoid() && isTestData || c.readsOnlyProducts {
+			return readDrug(item), true // for references to it, and for FindOrderedMedication
+		}
+		if item.isVoid() {
+			return c.readVoidDose(item), true
 		}
 		read = c.readDose(item)
 	}

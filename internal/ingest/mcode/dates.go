@@ -47,7 +47,7 @@ func (r *resource) readDates() dates {
 // getContactDate returns the day on which a visit or a measurement shows that the patient was alive, or "".
 func (r *resource) getContactDate() (date string) {
 	switch {
-	case r.ResourceType == "Encounter" && (r.Status == "finished" || r.Status == "in-progress" || r.Status == "arrived"):
+	case r.ResourceType == "Encounter" && (r.Status == "finished" || r.Status == "in-progress" || r.Status == "arrived") && !r.isNoShow():
 		date = r.Period.Start
 	case r.ResourceType == "Observation" && !r.isVoid():
 		date = cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start)
@@ -56,6 +56,13 @@ func (r *resource) getContactDate() (date string) {
 		return ""
 	}
 	return date
+}
+
+// isNoShow reports whether the type of an Encounter is FHIR's status of a missed appointment. Some systems close such a visit as finished.
+func (r *resource) isNoShow() bool {
+	return slices.ContainsFunc(decodeList[concept](r.Type), func(kind concept) bool {
+		return kind.hasCode("noshow") || kind.mentionsAny("no show", "no-show", "noshow")
+	})
 }
 
 // truncateDates removes the time from each FHIR dateTime.

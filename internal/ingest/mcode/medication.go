@@ -199,7 +199,7 @@ func (c *Collector) readDose(item *resource) content {
 func getDoseKind(item *resource) DoseKind {
 	source := item.InformationSource.Reference
 	switch {
-	case item.ReportedBoolean || item.ReportedReference != (reference{}),
+	case item.isReported(),
 		source != "" && (source == item.Subject.Reference || strings.Contains(source, "Patient/") || strings.Contains(source, "RelatedPerson/")):
 		return Reported
 	case item.ResourceType == "MedicationRequest":
@@ -213,13 +213,13 @@ func getDoseKind(item *resource) DoseKind {
 const reasonLocalRoute = "the drug was applied to the eye, the skin or the bladder, so it is not a systemic treatment"
 
 func (b *chartBuilder) addDose(item *record, read *content) {
-	reasonSource := b.inheritFromOrder(item, read)
+	reasonSource := b.inheritFromOrders(item, read)
 	dose := Dose{Origin: Origin{Key: item.key}, Medication: b.getMedication(item), DoseState: read.dose}
-	if order := b.findOrder(item); order != nil {
+	if order := b.findOrder(item); order != nil && !item.hasType("MedicationRequest") {
 		dose.orderKey = order.key
 	}
 	named, isRelated, exclusion := b.resolveTargets(reasonSource, read)
-	if reasonSource != item && exclusion == reasonAbsentCondition { // An order often names the diagnosis of its visit, which exports omit.
+	if read.hasInheritedReason && exclusion == reasonAbsentCondition { // An order often names the diagnosis of its visit, which exports omit.
 		exclusion = ""
 	}
 	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
@@ -228,6 +228,15 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	}
 	if dose.Medication.isLocalForm {
 		exclusion = reasonLocalRoute
+	}
+	if exclusion == reasonUnknownCondition {
+		exclusion, dose.HasUnresolvedReason = "", true
+		for _, target := range reasonSource.references.Value().focus.listItems() {
+			read.reviewItems += b.otherConditions[b.resolveReference(target)].nameItem
+		}
+	}
+	if item.references.Value().order != "" && b.findOrder(item) == nil && !dose.IsAdjuvant && !dose.IsAdvanced {
+		b.Notes = append(b.Notes, Note{Key: item.key, TestName: "a medication", Reason: "its order, which can state an adjuvant setting, is absent or retracted"})
 	}
 	b.addUnresolvedTerms(item.key, read.reviewItems, dose.HasUnresolvedReason)
 	b.addUnresolvedNames(item.key, dose.Medication.unresolvedNames)
@@ -248,6 +257,33 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 		return
 	}
 	b.Doses = append(b.Doses, dose)
+}
+
+// addVoidDoses reports the anticancer drugs of the void medication records. A plan that has ended can have been carried out, unless its drug has a dose.
+func (b *chartBuilder) addVoidDoses() {
+	for _, item := range b.sortedRecords {
+		if read := item.content.Value(); read.isVoidDose {
+			product := b.getMedication(item)
+			if len(product.Drugs) == 0 || !product.mayBeAnticancer {
+				continue
+			}
+			b.ExcludedDoses = append(b.ExcludedDoses, ExcludedDose{
+				Note: Note{Key: item.key, Reason: "the record is a plan, a draft, canceled or not given"}, Medication: product,
+				MayTreatCancer: read.isEndedPlan && !slices.ContainsFunc(b.Doses, func(dose Dose) bool { return dose.Medication.hasAnyDrug(product) }),
+			})
+		}
+	}
+}
+
+// readVoidDose returns the content of a medication record that is no treatment. The doses that refer to such an order still inherit its reason.
+func (c *Collector) readVoidDose(item *resource) content {
+	read := readDrug(item)
+	read.isWithheld, read.isVoidDose = item.Status == "not-done" || item.Status == "not-taken", item.Status != "entered-in-error"
+	if read.isVoidDose && item.ResourceType == "MedicationRequest" {
+		read.isEndedPlan = item.Intent == "plan" && !item.DoNotPerform && (item.Status == "completed" || item.Status == "stopped")
+		c.readReasons(&read, item)
+	}
+	return read
 }
 
 func (b *chartBuilder) setPeriod(dose *Dose, stated dates) {

@@ -2,6 +2,7 @@ package mcode
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -14,48 +15,94 @@ const (
 	maxFirstDoseDelay     = 90
 )
 
-// findOrderReference returns the request of an administration, or the first basedOn of a statement.
+// maxOrderDepth bounds a chain of orders, such as a cycle's order, its prescription and the treatment plan.
+const maxOrderDepth = 4
+
+// findOrderReference returns the request of an administration, or the first basedOn that can be a MedicationRequest.
 func (r *resource) findOrderReference() string {
-	if r.ResourceType != "MedicationAdministration" && r.ResourceType != "MedicationStatement" {
+	if len(r.containedOrders) > 0 {
+		r = r.containedOrders[len(r.containedOrders)-1]
+	}
+	if !strings.HasPrefix(r.ResourceType, "Medication") {
 		return ""
 	}
-	if targets := append(decodeList[reference](r.Request), decodeList[reference](r.BasedOn)...); len(targets) > 0 {
-		return targets[0].Reference
+	for _, target := range append(decodeList[reference](r.Request), decodeList[reference](r.BasedOn)...) {
+		if target.Reference != "" && !strings.Contains(target.Reference, "CarePlan/") && !strings.Contains(target.Reference, "ServiceRequest/") {
+			return target.Reference
+		}
 	}
 	return ""
 }
 
-// findOrder returns the order in the chart to which item refers, or nil.
+// addContainedOrders sets r.containedOrders from contained, the element of that name.
+func (r *resource) addContainedOrders(contained json.RawMessage) {
+	for len(contained) > 0 && len(r.containedOrders) < maxOrderDepth {
+		id, isContained := strings.CutPrefix(r.findOrderReference(), "#")
+		if !isContained {
+			return
+		}
+		order := findContained(contained, id)
+		if order.ResourceType != "MedicationRequest" || order.Status == "entered-in-error" {
+			return
+		}
+		r.containedOrders = append(r.containedOrders, order)
+	}
+}
+
+// findOrder returns the order in the chart to which item refers, or nil. That can be a plan or a canceled order.
 func (b *chartBuilder) findOrder(item *record) *record {
 	target := item.references.Value().order
 	if target == "" {
 		return nil
 	}
 	index, isPresent := slices.BinarySearchFunc(b.sortedRecords, b.resolveReference(target), func(other *record, key string) int { return strings.Compare(other.key, key) })
-	if !isPresent || b.sortedRecords[index].content.Value().kind != kindDose {
+	if !isPresent {
+		return nil
+	}
+	if read := b.sortedRecords[index].content.Value(); read.kind != kindDose && !read.isVoidDose {
 		return nil
 	}
 	return b.sortedRecords[index]
 }
 
-// inheritFromOrder gives read, the content of item, the reason and the setting of its order unless it states its own.
-// It returns the record whose reasonReference applies.
-func (b *chartBuilder) inheritFromOrder(item *record, read *content) (reasonSource *record) {
-	order := b.findOrder(item)
-	if order == nil {
-		return item
+// inheritFromOrders applies inheritReason to read, the content of item, for each order of its chain. It returns the record whose reasonReference applies.
+func (b *chartBuilder) inheritFromOrders(item *record, read *content) (reasonSource *record) {
+	reasonSource = item
+	for depth, order := 0, b.findOrder(item); order != nil && depth < maxOrderDepth; depth, order = depth+1, b.findOrder(order) {
+		if read.inheritReason(order.content.Value(), reasonSource.references.Value().focus != "") {
+			reasonSource = order
+		}
 	}
-	ordered, dose := order.content.Value(), &read.dose
-	hasOwnReason := item.references.Value().focus != "" || read.reason != (storedTerm{}) || dose.HasUnresolvedReason
+	return reasonSource
+}
+
+// inheritFromContainedOrders is inheritFromOrders for item.containedOrders. It returns the reasonReference that applies.
+func (c *Collector) inheritFromContainedOrders(item *resource, read *content) []reference {
+	reasons := item.ReasonReference
+	for _, order := range item.containedOrders {
+		var ordered content
+		if c.readReasons(&ordered, order); read.inheritReason(ordered, len(reasons) > 0) {
+			reasons = order.ReasonReference
+		}
+	}
+	return reasons
+}
+
+// inheritReason gives c the reason and the setting of its order, unless it states its own. It reports whether the order's reason applies.
+func (c *content) inheritReason(ordered content, hasReasonReference bool) bool {
+	dose := &c.dose
 	if !dose.IsAdjuvant && !dose.IsAdvanced {
 		dose.IsAdjuvant, dose.IsAdvanced, dose.IsNeoadjuvant = ordered.dose.IsAdjuvant, ordered.dose.IsAdvanced, ordered.dose.IsNeoadjuvant
 	}
-	if hasOwnReason {
-		return item
+	if hasReasonReference || c.reason != (storedTerm{}) || dose.HasUnresolvedReason {
+		return false
 	}
-	read.reason, read.hasCancerReason, read.condition.siteCode = ordered.reason, ordered.hasCancerReason, ordered.condition.siteCode
+	c.reason, c.hasCancerReason, c.condition.siteCode, c.hasInheritedReason = ordered.reason, ordered.hasCancerReason, ordered.condition.siteCode, true
 	dose.hasSymptomReason, dose.HasUnresolvedReason = ordered.dose.hasSymptomReason, ordered.dose.HasUnresolvedReason
-	return order
+	if ordered.kind != kindDose { // An order that is a dose reports its own terms.
+		c.reviewItems += ordered.reviewItems
+	}
+	return true
 }
 
 // dateOrdersByDoses starts an order that has only the day on which it was written with its first administration.
@@ -137,15 +184,32 @@ func (m *Medication) hasAnyDrug(other *Medication) bool {
 }
 
 // FindStopDate returns the first day on which stopped, a dose of c with HasNoResponse, can have ended.
-// An order without an end lasts through the doses that follow it.
-func (c *Chart) FindStopDate(stopped *Dose) timeline.Date {
+// An order without an end lasts through the doses that follow it. Unless those are all of its doses, it also lasts
+// through the responses, given by their dates, that precede the next treatment.
+func (c *Chart) FindStopDate(stopped *Dose, responseDates []timeline.Date) timeline.Date {
 	stop := timeline.SelectLater(timeline.NewDay(stopped.Start.Last+1), stopped.End)
 	if stopped.End.IsKnown || stopped.Kind == Administered {
 		return stop
 	}
+	firstStop, nextStart, regimen := stop, timeline.Date{}, Medication{}
 	for _, dose := range sortDoses(c.Doses) {
+		if !timeline.IsAfterRegimenWindow(stopped.Start, dose.Start) {
+			if !timeline.IsAfterRegimenWindow(dose.Start, stopped.Start) {
+				regimen.Drugs = appendDistinct(regimen.Drugs, dose.Medication.Drugs...)
+			}
+		} else if !dose.Medication.hasAnyDrug(&regimen) {
+			nextStart = timeline.SelectEarlier(nextStart, dose.Start)
+		}
 		if dose.Kind != Ordered && stopped.Start.IsBefore(dose.Start) && dose.Medication.hasAnyDrug(stopped.Medication) && !stop.AddDays(maxFirstDoseDelay).IsBefore(dose.Start) {
 			stop = timeline.SelectLater(stop, timeline.SelectLater(dose.Start, dose.End))
+		}
+	}
+	if stop != firstStop && stopped.IsStartEstimated {
+		return stop
+	}
+	for _, date := range responseDates {
+		if !nextStart.IsBefore(date) && !date.IsBefore(stopped.Start) {
+			stop = timeline.SelectLater(stop, timeline.NewDay(date.Last+1))
 		}
 	}
 	return stop

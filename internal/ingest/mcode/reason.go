@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // cancerReasonRoles are the roles of the words that tie a medication to a neoplasm or its care.
@@ -28,7 +29,7 @@ func (c *Collector) readReasons(read *content, item *resource) {
 			}
 		}
 		stated = append(stated, tokens...)
-		if index < len(item.ReasonCode) && !tokens.hasRole("elsewhere") {
+		if index < len(item.ReasonCode) && !tokens.hasRole("elsewhere") && !c.statesNoDisease(reason, tokens) {
 			term := reason.toTerm()
 			diagnosis.Codes, diagnosis.Names = append(diagnosis.Codes, term.Codes...), append(diagnosis.Names, term.Names...)
 			read.hasCancerReason = read.hasCancerReason || tokens.hasRole(cancerReasonRoles...) || slices.ContainsFunc(codes, neoplasmCodePattern.MatchString)
@@ -50,6 +51,43 @@ func (c *Collector) readReasons(read *content, item *resource) {
 	read.dose.IsNeoadjuvant = stated.hasRole("neoadjuvant") && !stated.hasRole("palliative")
 	if stated.hasRole("elsewhere") {
 		read.dose.Kind = Reported
+	}
+}
+
+var (
+	// statusCodePattern matches the ICD-10 chapters of signs and of health status, and ICD-9's V codes and neoplasms, which are not translated.
+	statusCodePattern = lazyregexp.New(`^(?:[RVZ]|1[4-9]\d|2[0-3]\d)`)
+	// transplantCodePattern matches the status codes that are a reason for everolimus or sirolimus.
+	transplantCodePattern = lazyregexp.New(`^(?:Z94|Z482|V42)`)
+)
+
+// statesNoDisease reports whether reason, which has tokens, names neither a cancer nor another disease, as "long-term drug therapy" (Z79.899) does.
+// It then says no more than an absent reason.
+func (c *Collector) statesNoDisease(reason concept, tokens tokenList) bool {
+	_, isDiagnosis := mapping.Lookup(c.mapping.Diagnoses, reason.toTerm())
+	_, isMapped := c.mapping.LookupEntry(mapping.Reasons, reason.toMappingKeys())
+	if isDiagnosis || isMapped || tokens.hasRole("disease", "symptom") || tokens.hasRole(cancerReasonRoles...) {
+		return false
+	}
+	if codes := listICDCodes(reason); len(codes) > 0 {
+		return !slices.ContainsFunc(codes, func(code string) bool {
+			return !statusCodePattern.MatchString(code) && !secondaryCodePattern.MatchString(code) || transplantCodePattern.MatchString(code) || neoplasmCodePattern.MatchString(code)
+		})
+	}
+	return !slices.ContainsFunc(tokens, func(item token) bool { return item.role != roleNeutral })
+}
+
+// classifyOtherCondition sets what a Condition that concerns no cancer means as the reason of a medication.
+func (c *Collector) classifyOtherCondition(read *content, diagnosis concept) {
+	tokens, isUnderstood := c.resolveConcept(mapping.Reasons, reasonLexicon, diagnosis)
+	_, isMapped := mapping.Lookup(c.mapping.Diagnoses, diagnosis.toTerm())
+	read.statesNoDisease = isUnderstood && c.statesNoDisease(diagnosis, tokens)
+	if len(listICDCodes(diagnosis)) > 0 {
+		read.statesNoDisease = c.statesNoDisease(diagnosis, tokens)
+	} else if !isUnderstood && !isMapped && !tokens.hasRole("disease", "symptom") {
+		var unresolved content
+		unresolved.addReviewItem(mapping.Conditions, diagnosis.toMappingKeys())
+		read.nameItem = unresolved.reviewItems
 	}
 }
 

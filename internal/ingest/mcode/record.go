@@ -102,7 +102,7 @@ func (c *Collector) newRecord(item *resource, parent bundleContext) (*record, er
 	if !isUsed {
 		return nil, nil
 	}
-	targets := slices.Concat(item.Focus, item.ReasonReference)
+	targets := slices.Concat(item.Focus, c.inheritFromContainedOrders(item, &read))
 	if read.kind == kindImplication {
 		targets = item.DerivedFrom
 	}

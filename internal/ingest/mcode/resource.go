@@ -75,6 +75,8 @@ type resource struct {
 	Dosage                    json.RawMessage  `json:"dosage"`
 	DosageInstruction         []dosage         `json:"dosageInstruction"`
 	DispenseRequest           *dispenseRequest `json:"dispenseRequest"`
+	// containedOrders holds the contained MedicationRequests on which the resource is based, nearest first.
+	containedOrders []*resource
 
 	// Specimen and Encounter
 	Identifier          json.RawMessage `json:"identifier"`
@@ -261,8 +263,13 @@ func (r *resource) isVoid() bool {
 	case "entered-in-error", "cancelled", "draft", "not-done", "registered", "not-taken", "intended":
 		return true
 	}
-	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" || r.Intent == "option" ||
+	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" && !r.isReported() || r.Intent == "option" ||
 		r.VerificationStatus.hasCode("entered-in-error", "refuted", "unconfirmed", "provisional", "differential")
+}
+
+// isReported reports whether the resource is a secondary record of a medication. US Core gives such a record the intent plan.
+func (r *resource) isReported() bool {
+	return r.ReportedBoolean || r.ReportedReference != (reference{})
 }
 
 // usableStatuses holds the other codes that FHIR R4 defines for the status of an Observation or a medication.

@@ -236,6 +236,13 @@ func TestLoggedRefusalDoesNotNameACompressedFile(t *testing.T) {
 	site.requireResult("backup_dir = 'b'\nfile = 'export'\nsettle_time = '1ms'", versions.ImportOptions{}, control.RefreshRefused, "export: a FHIR file is compressed")
 }
 
+func TestLoggedRefusalHasNoPartOfAFileNameWithAColon(t *testing.T) {
+	site := newStoppedSite(t)
+	require.NoError(t, os.Mkdir(site.directory+"/export", 0o700))
+	site.writeFile("export/Jo secret: visit 10:30.json", "{")
+	site.requireResult("backup_dir = 'b'\nfile = 'export'\nsettle_time = '1ms'", versions.ImportOptions{}, control.RefreshRefused, `export: "…": `)
+}
+
 func TestBulkExportIsImportedAsTheServerListsIt(t *testing.T) {
 	site, server := newStoppedSite(t), bulkdatatest.NewServer(t)
 	server.SetExport(bulkdatatest.Export{HasNoCounts: true, Files: []bulkdatatest.File{{Content: formatChart("a", "cisplatin")}, {Type: "Specimen"}}})

@@ -12,9 +12,10 @@ export function formatTherapy(name) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
 
-/** Returns the items of a list of therapies, as input.SplitTherapies does: the comma in "1,000 mg" is no separator. */
+/** Returns the items of a list of therapies, as input.SplitTherapies does: a comma in parentheses or in "1,000 mg" is no separator. */
 export function splitTherapies(text) {
-  return text.split(/(?<!\d),|,(?!\d{3}\b|\d+ ?mg)|[;\r\n]/).map((part) => part.trim()).filter(Boolean);
+  const items = text.match(/(?:\((?:[^()\r\n]|\([^()\r\n]*\))*\)|\[[^[\]\r\n]*\]|\d(?:,\d{3}\b|,\d+ ?mg)+|[^,;\r\n])+/g) ?? [];
+  return items.map((item) => item.trim()).filter(Boolean);
 }
 
 /** Returns text with the API's names of classes and of PD-L1 as display names. An OncoTree code has no lowercase letter. */

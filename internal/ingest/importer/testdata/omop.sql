@@ -4,7 +4,7 @@ CREATE TABLE concept_ancestor (ancestor_concept_id integer, descendant_concept_i
 CREATE TABLE concept_relationship (concept_id_1 integer, concept_id_2 integer, relationship_id varchar(20), invalid_reason varchar(1));
 CREATE TABLE condition_occurrence (person_id integer, condition_concept_id integer, condition_source_concept_id integer, condition_start_date date);
 CREATE TABLE drug_exposure (person_id integer, drug_concept_id integer, drug_exposure_start_date date, drug_exposure_end_date date, route_concept_id integer,
-  drug_type_concept_id integer, days_supply integer, drug_source_concept_id integer, route_source_value varchar(50));
+  drug_type_concept_id integer, days_supply integer, drug_source_concept_id integer, route_source_value varchar(50), refills integer);
 CREATE TABLE measurement (person_id integer, measurement_concept_id integer, value_as_concept_id integer, measurement_date date,
   measurement_source_concept_id integer, value_source_value varchar(50), value_as_number numeric);
 CREATE TABLE observation (person_id integer, observation_concept_id integer, value_as_concept_id integer, observation_date date,
