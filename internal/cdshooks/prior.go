@@ -102,7 +102,7 @@ func readHistory(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mappin
 
 // coversAssessment reports whether a disease status of date describes the drug. One of its first cycle describes the previous regimen.
 func (e *exposure) coversAssessment(date timeline.Date) bool {
-	return e.periodStart.AddDays(cycleDayCount).IsBefore(date) && date.IsAtOrBefore(e.lastDay.AddDays(maxPauseDayCount))
+	return e.firstDay.AddDays(cycleDayCount).IsBefore(date) && date.IsAtOrBefore(e.lastDay.AddDays(maxPauseDayCount))
 }
 
 func describeDrug(name, reason string) string { return fmt.Sprintf("%.80s (%s)", name, reason) }
