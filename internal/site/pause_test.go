@@ -138,11 +138,7 @@ func TestPauseSurvivesACopyFromTheSameRunUntilTheSiteIsEnabled(t *testing.T) {
 	n.importCases(formatCases(40))
 	s := n.startSite()
 	n.sendCommand(control.Command{})
-	snapshot := t.TempDir()
-	for _, name := range []string{datadir.HeadFileName, datadir.SettingsFileName} {
-		require.NoError(t, os.Link(filepath.Join(n.cfg.DataDir, name), filepath.Join(snapshot, name)))
-	}
-	require.NoError(t, os.CopyFS(filepath.Join(snapshot, datadir.EvidenceDirectoryName), os.DirFS(filepath.Join(n.cfg.DataDir, datadir.EvidenceDirectoryName))))
+	snapshot := n.takeImage()
 	n.store.SetFailure(errors.New("no quorum"))
 	n.sendCommand(control.Command{Mode: control.ModePaused})
 	s.crash()

@@ -281,7 +281,9 @@ func (s *site) writeLocalSettings() error {
 		return nil
 	}
 	err := datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), s.settings)
-	s.isLocalCopyInDoubt = err != nil
+	if s.isLocalCopyInDoubt = err != nil; err == nil {
+		s.witnessRevision()
+	}
 	return err
 }
 

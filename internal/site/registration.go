@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"path/filepath"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/pki"
@@ -15,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -101,6 +103,9 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 			Incarnation: request.Incarnation, EvidenceVersion: request.EvidenceVersion, DefinitionDigest: request.DefinitionDigest,
 			BoundExcess: request.BoundExcess, IsPaused: request.IsPaused,
 		})
+		if err := datadir.UpdateStateFile(filepath.Join(s.cfg.DataDir, datadir.RegisteredFileName), request.EvidenceVersion); err != nil {
+			s.logger.Warn("data_dir does not record the registered evidence version, so an import of an unchanged export needs the store", "error", err)
+		}
 	}
 	if mode == control.ModeLeft {
 		return nil

@@ -1,15 +1,19 @@
 package site
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -145,4 +149,20 @@ func TestChangedCoordinatorsForfeitNothing(t *testing.T) {
 	if budget := s.getBudget(); budget.Forfeited > 0 {
 		t.Errorf("got %+v, expected no forfeit", budget)
 	}
+}
+
+func TestClockJumpWithOpenConnectionsLeavesAGap(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.clockOffset = new(atomic.Int64)
+	n.importCases(formatCases(40))
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	hasGap := func() bool {
+		n.expectPatientCount(getGroupKey(0), 40)
+		return slices.ContainsFunc(n.listEvents(archive.AuditFilter{}), func(event audit.Event) bool { return strings.Contains(event.Action, "its clock jumped") })
+	}
+	require.Equal(t, hasGap(), false)
+	n.clockOffset.Store(int64(time.Minute))
+	require.WaitUntil(t, testTimeout, "the export has a gap", hasGap)
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"tolvera.example/oncopool/internal/platform/durable"
@@ -23,20 +24,53 @@ func (s *site) checkDiskHistory(ctx context.Context, stored, merged *control.Set
 	if s.isDiskCompared {
 		return nil
 	}
-	isRestored, err := durable.FileExists(s.getRestoreMarkerPath())
-	// An old disk can have the higher revision although another disk has written to the restored store.
-	restoreID := min(stored.StoreRestoreID, merged.StoreRestoreID)
-	if err != nil || !isRestored && s.settings.Revision >= stored.Revision && restoreID == stored.StoreRestoreID {
+	isRestored, markerErr := durable.FileExists(s.getRestoreMarkerPath())
+	witnessedRevision, revisionErr := s.readWitnessedRevision()
+	if err := errors.Join(markerErr, revisionErr); err != nil {
 		return err
 	}
+	// Neither copy has a revision that data_dir once had, which needs no record of a restore.
+	isRevisionLost := witnessedRevision > merged.Revision && merged.Published.Number > 0
+	// An old disk can have the higher revision although another disk has written to the restored store.
+	restoreID := min(stored.StoreRestoreID, merged.StoreRestoreID)
+	isDiskOld := isRestored || s.settings.Revision < stored.Revision || restoreID != stored.StoreRestoreID || s.ledger.LacksStoredSpending()
+	if !isDiskOld && !isRevisionLost {
+		return nil
+	}
 	record, err := callStore[wire.SiteRecord](ctx, s.streams, storeCallTimeout, wire.KindReadRegistration, nil)
-	if err != nil || record.StoreRestoreID <= restoreID || merged.Published.Number == 0 && !isRestored {
+	if err != nil || !isRevisionLost && (record.StoreRestoreID <= restoreID || merged.Published.Number == 0 && !isRestored) {
 		return err
 	}
 	s.logger.Error(control.ErrHistoryInDoubt.Error())
 	merged.IsHistoryInDoubt, merged.StoreRestoreID = true, record.StoreRestoreID
 	s.pause.applyTo(merged)
 	return nil
+}
+
+func (s *site) getRevisionPath() string {
+	return filepath.Join(s.cfg.CredentialsDir, datadir.RevisionFileName)
+}
+
+// readWitnessedRevision returns 0 if credentials_dir has no intact copy of the revision.
+func (s *site) readWitnessedRevision() (uint64, error) {
+	if s.cfg.CredentialsDir == "" {
+		return 0, nil
+	}
+	revision, err := datadir.ReadStateFile[uint64](s.getRevisionPath())
+	if durable.IsSystemError(err) {
+		return 0, err
+	}
+	return revision, nil
+}
+
+// witnessRevision copies the revision to credentials_dir, after the store and data_dir have it. A read-only directory only lacks that copy.
+func (s *site) witnessRevision() {
+	if !s.witness.exists {
+		return
+	}
+	if err := datadir.UpdateStateFile(s.getRevisionPath(), s.settings.Revision); err != nil {
+		s.logger.Warn("credentials_dir does not record the revision of the settings", "error", err)
+	}
 }
 
 // endDiskCheck follows the first write of the settings to both the store and data_dir.

@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -70,6 +71,46 @@ func TestSiteStartsPausedOnlyIfItsDiskAndTheStoreWentBack(t *testing.T) {
 			}
 			s.waitUntilReady()
 			n.expectPatientCount(getGroupKey(0), 17)
+		})
+	}
+}
+
+// takeImage is takeSnapshot for a running site that has sent no packet. It omits the files that can vanish during a copy.
+func (n *testNetwork) takeImage() string {
+	image := n.t.TempDir()
+	for _, name := range []string{datadir.HeadFileName, datadir.SettingsFileName} {
+		require.NoError(n.t, os.Link(filepath.Join(n.cfg.DataDir, name), filepath.Join(image, name)))
+	}
+	evidence := os.DirFS(filepath.Join(n.cfg.DataDir, datadir.EvidenceDirectoryName))
+	require.NoError(n.t, os.CopyFS(filepath.Join(image, datadir.EvidenceDirectoryName), evidence))
+	return image
+}
+
+func TestImageWithTheRevisionOfTheRestoredStoreStartsPaused(t *testing.T) {
+	t.Parallel()
+	for name, hasCredentials := range map[string]bool{"credentials_dir shows it": true, "the store's spending shows it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			if hasCredentials {
+				n.cfg.CredentialsDir = t.TempDir()
+			}
+			n.importCases(formatCases(20, 3))
+			s := n.startSite()
+			n.sendCommand(control.Command{})
+			image := n.takeImage()
+			if !hasCredentials {
+				n.expectPatientCount(getGroupKey(1), 3)
+				s.site.ledger.RequestSwap()
+				require.NoError(t, s.site.ledger.Reserve(t.Context()))
+			}
+			restoreStore := n.copyStore()
+			require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false))
+			s.crash()
+			restoreStore()
+			n.restoreSnapshot(image)
+			n.launchSite(n.cfg, nil).waitUntilAttached()
+			n.expectPausedReply()
 		})
 	}
 }

@@ -230,6 +230,7 @@ func (s *site) serve(ctx context.Context, runtime node.Runtime) error {
 	s.tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "hold of first releases", s.holdSignal, s.endHold) })
 	s.tasks.Go(func() { s.watchOutdatedVersion(ctx) })
+	s.tasks.Go(func() { s.watchClock(ctx) })
 
 	// The officer's commands end with ctx, so the site must stop answering also while a task is blocked on the disk.
 	<-ctx.Done()

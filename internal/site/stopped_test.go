@@ -89,6 +89,29 @@ func TestImportIsConfirmedOnlyIfItsBoundsAreRegistered(t *testing.T) {
 	}
 }
 
+func TestImportIsNotConfirmedAfterAFailedRegistration(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	n.sendCommand(control.Command{})
+	n.interceptCall.Store(new(func(_ string, call transport.Call, _ []byte, execute func()) {
+		if call.Kind == wire.KindRegister {
+			call.Fail(errors.New("the link failed"))
+		} else {
+			execute()
+		}
+	}))
+	for range 2 { // The second import changes nothing.
+		if _, err := n.tryImportWithBounds(s, formatCases(37)); !errors.Is(err, versions.ErrUnregistered) {
+			t.Fatalf("the import returned %v, expected ErrUnregistered", err)
+		}
+	}
+	n.interceptCall.Store(nil)
+	n.importAtStoppedSite(s, formatCases(37))
+	n.expectPatientCount(getGroupKey(0), 37)
+}
+
 // Another registration arrives between the import's read and its write, with the bounds of the earlier version.
 func TestImportRepeatsARefusedRegistrationOfItsBounds(t *testing.T) {
 	t.Parallel()

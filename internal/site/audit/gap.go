@@ -12,7 +12,7 @@ const (
 	causeMissingFrames = "a file of the audit log is damaged or was removed"
 	causeEpochMismatch = "the disk lacks the previous start that the store counted; it is old or was wiped, or the store was restored"
 	causeResume        = "the site resumed from a memory snapshot, or the store was rolled back"
-	causeInterruption  = "the site lost every connection; rows are missing only if it resumed from a memory snapshot"
+	causeInterruption  = "the site lost every connection, or its clock jumped; rows are missing only if it resumed from a memory snapshot"
 	causeRestore       = "the site was restored from a backup"
 	causeUnverified    = "the site is stopped or has not compared its disk with the store; rows are missing only after a power loss or on an old disk"
 )

@@ -36,6 +36,10 @@ const (
 	RefreshExportDirectoryName = "refresh-export"
 	// RestoredFileName is an empty file that exists from `site restore` until the site has compared the disk with the store.
 	RestoredFileName = "restored"
+	// RegisteredFileName holds the number of an evidence version that the site has registered, and served unless it was paused.
+	RegisteredFileName = "registered.cbor"
+	// RevisionFileName, in credentials_dir, holds a revision of the settings that data_dir has had.
+	RevisionFileName = "settings-revision.cbor"
 	// LastBackupFileName is an empty file, whose modification time is the end of the last backup.
 	LastBackupFileName = "last-backup"
 )
@@ -85,6 +89,14 @@ func WriteStateFile[Value any](path string, value Value) error {
 		return fmt.Errorf("%s is unchanged, because its new content cannot be decoded: %w", path, err)
 	}
 	return durable.WriteFile(path, data, 0o600)
+}
+
+// UpdateStateFile is WriteStateFile, unless path already holds value.
+func UpdateStateFile[Value comparable](path string, value Value) error {
+	if stored, err := ReadStateFile[Value](path); err == nil && stored == value {
+		return nil
+	}
+	return WriteStateFile(path, value)
 }
 
 // MarshalStateFile returns the content of a state file that holds value.

@@ -150,9 +150,9 @@ type Ledger struct {
 	// proposedRequesters holds the lists of the last confirmed swap and of the attempts since.
 	proposedRequesters []requesterList
 	// isRequesterSwapDue makes the next Reserve swap, to fit TopRequesters to the totals and the share.
-	isRequesterSwapDue bool
-	isHeld             bool
-	followsClose       bool
+	isRequesterSwapDue                bool
+	isHeld                            bool
+	followsClose, lacksStoredSpending bool
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
 	history *History

@@ -14,7 +14,7 @@ type Reservation struct {
 	Epoch uint64
 	// Reserved is at least the points that all processes of the site have spent.
 	Reserved uint64
-	// Spent and Forfeited are the owner's figures at the swap. They only size later blocks.
+	// Spent and Forfeited are the owner's figures at the swap. They size later blocks, and show an old journal.
 	Spent, Forfeited uint64 `cbor:",omitempty"`
 	// TopRequesters is to each listed requester what Reserved is to the site, so that no share rolls back with the disk.
 	// UnlistedPoints is the same for each other requester.
@@ -52,7 +52,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 		reserved := max(l.stored.Reserved, l.history.spent)
 		l.mutex.Lock()
 		l.spent, l.forfeited = reserved, l.stored.Forfeited+subtractOrZero(reserved, max(l.stored.Spent, l.history.spent))
-		l.followsClose = l.stored.IsClosed
+		l.followsClose, l.lacksStoredSpending = l.stored.IsClosed, subtractOrZero(l.stored.Spent, l.stored.Forfeited) > l.history.spent
 		l.forfeitRequesterBlocks()
 		l.mutex.Unlock()
 		if err := l.swap(ctx, l.stored.Epoch+1, reserved); err != nil {
@@ -75,6 +75,13 @@ func (l *Ledger) FollowsCleanShutdown() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.followsClose
+}
+
+// LacksStoredSpending reports whether the last Acquire found more points charged in the register than in the journal.
+func (l *Ledger) LacksStoredSpending() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lacksStoredSpending
 }
 
 // Reserve fits the reservation to the block size, and resumes the charges that

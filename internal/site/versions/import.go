@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -14,6 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
@@ -174,9 +176,11 @@ func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, 
 			err = nil
 		}
 	}
-	if err != nil && report.lastChangeNumber > current.Published.Number {
-		return fmt.Errorf("%w: evidence version %d is stored, and takes effect when the running site reaches the store. Until then answers describe version %d: %w",
-			ErrUnregistered, report.EvidenceVersion, current.Published.Number, err)
+	// The settings name a version as published before its catalog's upload, so they do not show that it is served. An unreadable file gives 0.
+	registeredNumber, _ := datadir.ReadStateFile[uint64](filepath.Join(cfg.DataDir, datadir.RegisteredFileName))
+	if err != nil && report.lastChangeNumber > min(registeredNumber, current.Published.Number) {
+		return fmt.Errorf("%w: evidence version %d is stored, and takes effect when the running site reaches the store. Until then answers can describe an earlier version: %w",
+			ErrUnregistered, report.EvidenceVersion, err)
 	}
 	return nil
 }
