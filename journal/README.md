@@ -157,6 +157,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The budget's forecast](budget-forecast.md) | current |
 | [Old state without a restart](memory-snapshots.md) | current |
 | [Keeping a site's heavy work out of its serving process](site-workers.md) | current |
+| [Imports and backups beside the site's rebuilds](command-locks.md) | current |
+| [Where a pause is kept while the store is unreachable](pause-copies.md) | current |
 
 ## Store
 

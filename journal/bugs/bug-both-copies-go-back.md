@@ -5,7 +5,7 @@
 **Fix.** The settings hold the last restore of the store that the site has written back after. If the store has a later one, and the disk is restored or older than the store, the site starts paused.
 It says what to repeat, and refuses `site enable` until the officer has set a limit. The registration's own restore id would not do: a relay confirms it before the site has written its budget back.
 
-**Still open:** a rollback of the store that nothing detects, and a disk image that is later than the store's copy.
+A rollback of the store that nothing detects, and a disk image that is no earlier than the store's copy, needed [a further fix](bug-image-with-equal-revision.md).
 
 **Test.** `TestSiteStartsPausedOnlyIfItsDiskAndTheStoreWentBack`.
 

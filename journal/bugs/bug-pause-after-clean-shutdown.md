@@ -1,9 +1,11 @@
-# Old directories lose a pause that follows a clean shutdown
+# Old directories lost a confirmed pause
 
-**Open.** A model tester stopped a site cleanly, started it while the store was unreachable, and paused it. After a crash, both directories went back to copies from two starts before, and the site sent packets.
+**Found by** a model tester, who stopped a site cleanly, started it while the store was unreachable, and paused it. After a crash, both directories went back to copies from two starts before, and the site sent packets.
+An image of the running site from the last hour did the same.
 
-**Cause.** [Old directories](bug-both-copies-go-back.md) pause a site unless the store records a clean shutdown. A process that never reaches the store cannot clear that record.
+**Cause.** The command succeeded with copies on one host only. [Old directories](bug-both-copies-go-back.md) pause a site, but these equal a planned rollback or a crash.
 
-**Why it stays.** The store and both directories are exactly as after a planned rollback of a stopped host. Dropping the exception would pause every such rollback, and would still miss a copy from the last run.
+**Fix.** The site's [coordinators keep the pause](../pause-copies.md), and the command fails if neither they nor the store took it.
 
-**Test.** `TestKnownIssueOldDirectoriesLoseAPauseThatFollowsACleanShutdown`.
+**Test.** `TestPauseAfterACleanShutdownSurvivesOldCopiesOfBothDirectories`, `TestPauseSurvivesACopyFromTheSameRunUntilTheSiteIsEnabled` and `TestPauseWithoutACopyOutsideTheHostHoldsAndIsNotConfirmed`.
+The tests of the markers now hide the coordinators' copies, which would make them pass without a marker.

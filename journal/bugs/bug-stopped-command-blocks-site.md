@@ -17,7 +17,6 @@ A command sends a heartbeat every 500 ms. After 10 missed ones, or 10 minutes fo
 
 **Cost.** One more rename and directory sync for each rebuild. The file of an abandoned task stays, encrypted, until the next rebuild or import, and backups skip it.
 
-**Limit.** An import or a backup takes the import lock itself, as in earlier releases. While one is stopped, a rebuild still waits for it, and a second change waits unsaved
-(`TestKnownIssueStoppedImportLeavesASecondWithdrawalUnsaved`). A stopped worker has no timeout either, but a restart of the site replaces it.
+A suspended import, backup or worker was [a further bug](bug-import-blocks-withdrawal.md).
 
 **Test.** `TestSiteAcceptsWithdrawalsWhileACommandIsStopped`, `TestAbandonedRebuildTakesNoLockAndChangesNoVersion`, and those in `internal/site/control/worker_test.go`.

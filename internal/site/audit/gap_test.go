@@ -142,3 +142,14 @@ func TestZeroedLastFrameIsAGap(t *testing.T) {
 		t.Errorf("got the replays %+v and the gaps %+v, expected only one gap", replays, gaps)
 	}
 }
+
+func TestKnownIssuePowerLossDropsReplayRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, writer := newMemoryLog(t)
+		defer log.Close()
+		require.Equal(t, recordReplay(log, time.Now()), true)
+		durableRowCount := 0
+		writer.visitReplays(t, func(*Event) { durableRowCount++ })
+		require.KnownIssue(t, durableRowCount, 1, 0)
+	})
+}
