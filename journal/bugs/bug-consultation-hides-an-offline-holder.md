@@ -9,3 +9,8 @@ A model tester found it: the answer by class replaced an escalation by regimen, 
 **Test.** `TestClassesDoNotHideAHolderThatTheRegimensLack`, `TestMissingThirdHolderEndsTheBroadening`.
 
 **Cost.** Those consultations escalate until the site returns.
+
+## A holder with a packet by class
+
+A second model tester showed that the first fix was half of one. A site replayed its paid packet by class, and refused the one by regimen for its budget. The classes were shown, without its courses of pemetrexed, which is in no class.
+From method 5 on, the regimens are shown whether or not the holder has a packet by class. The same test has that case.

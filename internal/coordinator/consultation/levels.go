@@ -113,11 +113,12 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
 }
 
-// hidesUnheardHolder reports whether regimens escalates for a site that has no packet in classes either, and that can count regimens.
-// The drugs of that site may be in no class, so classes need not even list it as a holder.
+// hidesUnheardHolder reports whether regimens escalates for a site that can count regimens. The drugs of that site may be in no class,
+// so classes need not list it as a holder, and lacks them even with its packet. A consultation of an earlier method has relied on that packet.
 func hidesUnheardHolder(regimens, classes *client.Answer) bool {
 	return hasUnheardEvidence(regimens) && slices.ContainsFunc(listUnheardHolders(regimens), func(holder client.UnheardSite) bool {
-		return !isAwaitingImport(holder, regimens) && !slices.ContainsFunc(classes.Included, func(site client.IncludedSite) bool { return site.Site == holder.Site })
+		hasClassPacket := slices.ContainsFunc(classes.Included, func(site client.IncludedSite) bool { return site.Site == holder.Site })
+		return !isAwaitingImport(holder, regimens) && (!hasClassPacket || !precedesMethod5(regimens))
 	})
 }
 

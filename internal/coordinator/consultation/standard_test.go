@@ -126,6 +126,8 @@ func TestClassesDoNotHideAHolderThatTheRegimensLack(t *testing.T) {
 	require.Equal(t, prefersRegimens(regimens, &classes), true)
 	classes.Included = []client.IncludedSite{{Site: "holder"}}
 	require.Equal(t, prefersRegimens(regimens, &classes), false)
+	regimens.Method = map[string]any{"version": float64(suggestion.MethodVersion5)}
+	require.Equal(t, prefersRegimens(regimens, &classes), true)
 }
 
 func TestClassesDoNotReplaceTheBarredRegimensThatTheyRestOn(t *testing.T) {
