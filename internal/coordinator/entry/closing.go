@@ -195,6 +195,8 @@ func (m *Machine) explainFailure(q *Query, sites *survey, now time.Duration) err
 		return fmt.Errorf("sites are missing, and this coordinator was cut off from the store or most coordinators within the last %v", maxRecoveryTime)
 	case !q.hasTimeForLateSites():
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", gather.GetDeadline(q.Timeout).Milliseconds())
+	case sites.shedSite != "" && q.submittedAt < m.getLastRefusalTime():
+		return fmt.Errorf("sites that could change the answer, such as %s, were shed under load: this coordinator refused other queries meanwhile", sites.shedSite)
 	case sites.shedSite != "":
 		return fmt.Errorf("sites that could change the answer, such as %s, were shed under load, or their relays did not respond in time", sites.shedSite)
 	}

@@ -104,6 +104,8 @@ type detector struct {
 	// trackedSites follows trackedRoster.Sites.
 	trackedRoster *roster.Roster
 	trackedSites  []*siteTracker
+	// rosterCount counts the values that trackedRoster has had.
+	rosterCount uint64
 }
 
 // isOverdue reports whether the relay has ignored a request for timeout.

@@ -218,3 +218,22 @@ func TestOnlyARefusalDuringAQueryInvalidatesItsTimeouts(t *testing.T) {
 		}
 	}
 }
+
+func TestRejoiningSiteHasTimeToAttach(t *testing.T) {
+	f := newDetectorFixture(t)
+	runPolls := func(duration time.Duration) {
+		for range duration / detectorPollInterval {
+			f.runPoll()
+		}
+	}
+	complete := f.sites
+	f.runPoll()
+	f.sites = &roster.Roster{Sites: complete.Sites[1:]}
+	f.sendPresence(0, wire.Presence{Sites: []string{complete.Sites[1].Name, complete.Sites[2].Name}})
+	runPolls(2 * offlineDelay)
+	f.sites = complete
+	runPolls(offlineDelay - detectorPollInterval)
+	require.Equal(t, f.isFirstSiteOffline(), false)
+	runPolls(offlineDelay)
+	require.Equal(t, f.isFirstSiteOffline(), true)
+}

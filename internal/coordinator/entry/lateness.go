@@ -55,9 +55,9 @@ func (d *detector) getObservationTime(site *siteTracker, now time.Duration) time
 func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	// A backlog that drains just before the deadline leaves no time for the requests that it held back.
-	hasDrained := state == siteOnline && site.backloggedAt > q.startedAt
+	hasDrained := state == siteOnline && site.backloggedAt > q.startedAt && !site.hasFailedSinceBacklog()
 	switch {
-	case now >= q.getDeadline() && (hasDrained || site.hasBacklog(now) || len(q.listUnaskedStreams(siteIndex, now)) > 0):
+	case now >= q.getDeadline() && (hasDrained || site.hasBacklog(now) || len(q.listUntriedStreams(siteIndex, now)) > 0):
 		return false
 	case (q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex)) && !paths.isShed:
 		return true

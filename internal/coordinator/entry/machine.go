@@ -188,7 +188,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		}
 		source.presenceAt = now
 		// Late sites change several times a second, and do not affect the routes.
-		m.recordBacklogs(source.presence, now)
+		m.recordBacklogs(source, now)
 		if source.presence != nil && source.presence.HasSameStreams(&presence) {
 			source.presence = &presence
 			break

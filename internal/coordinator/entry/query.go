@@ -189,8 +189,8 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent.sentAt = now
 	// The final statuses arrive just before the query's deadline.
 	remaining := q.getDeadline() - now - sent.relay.getRoundTrip() - gather.RetransmissionGrace
-	if q.hasSecondRequests || q.hasAskedResumedSites { // The need for one can show at the deadline, and its reply then arrives in the status grace.
-		remaining = max(remaining, MinFirstRound)
+	if sent.slot == wire.SlotSingleUse { // The need for a further request can show at the deadline, and its reply then arrives in the status grace.
+		remaining = max(remaining, min(sent.relay.getTimeout(), remaining+q.Timeout/statusGraceDivisor), MinFirstRound)
 	}
 	m.sendGather(sent.plan, &wire.Gather{
 		QueryID: q.id, RequestIndex: uint64(requestIndex), Mode: sent.mode, Tokens: q.tokens, Body: q.getBody(sent.plan), Remaining: remaining,

@@ -70,6 +70,16 @@ func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
 	return false
 }
 
+// hasTried reports whether relay has given the site a status, and a reply has had time to follow. That time fits into the status grace.
+func (q *Query) hasTried(siteIndex int, relay *RelayConn, now time.Duration) bool {
+	for sent, status := range q.listRequests(siteIndex) {
+		if sent.relay == relay && status != wire.ItemNone && now-sent.sentAt >= min(relay.getTimeout(), responseTimeout+relay.getRoundTrip()) {
+			return true
+		}
+	}
+	return false
+}
+
 // getDueTime returns when the first response to r is overdue.
 func (r *request) getDueTime() time.Duration {
 	dueAt := r.sentAt + r.relay.getTimeout()
@@ -97,9 +107,9 @@ func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSu
 	return summary
 }
 
-// listUnaskedStreams returns the relays with a working stream that q has not asked, if q waits and a stream that it has asked is silent.
+// listUntriedStreams returns the relays with a working stream that has not had its time for q, if q waits and a stream that it has asked is silent.
 // The fault may be in that link, so the site is not late while there are any.
-func (q *Query) listUnaskedStreams(siteIndex int, now time.Duration) (relays []*RelayConn) {
+func (q *Query) listUntriedStreams(siteIndex int, now time.Duration) (relays []*RelayConn) {
 	site, hasSilentStream := q.routes.streams[siteIndex], false
 	if !q.isWaiting || site.hasBacklog(now) {
 		return nil
@@ -108,7 +118,7 @@ func (q *Query) listUnaskedStreams(siteIndex int, now time.Duration) (relays []*
 		hasSilentStream = hasSilentStream || slices.Contains(sent.relay.presence.SilentSites, site.name)
 	}
 	for _, relay := range site.workingRelays {
-		if hasSilentStream && relay.isResponding(now) && !q.hasRequested(siteIndex, relay) {
+		if hasSilentStream && relay.isResponding(now) && !q.hasTried(siteIndex, relay, now) {
 			relays = append(relays, relay)
 		}
 	}
@@ -116,7 +126,7 @@ func (q *Query) listUnaskedStreams(siteIndex int, now time.Duration) (relays []*
 }
 
 // rerouteSites asks a site through its other relays if none that was asked is responsive. A waiting
-// query also has its relays retransmit, and uses all other relays while there is spare credit, and always those of listUnaskedStreams.
+// query also has its relays retransmit, and uses all other relays while there is spare credit, and always those of listUntriedStreams.
 func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 	// If most sites are late, they are slow or overloaded, and further requests would not help.
 	canHedge := q.isWaiting && 2*q.repliedCount >= len(q.sites) && m.hasSpareCredit(now)
@@ -140,17 +150,15 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 			isResponsive = paths.isResponsive
 			needsRelay = canSend && (canHedge && now >= paths.overdueAt && !q.hasBacklog(index) || !paths.isResponsive)
 		}
-		isTooFar := func(relay *RelayConn) bool { return now+relay.getTimeout() > q.getDeadline() }
-		unasked := slices.DeleteFunc(q.listUnaskedStreams(index, now), isTooFar)
+		hasRequested := func(relay *RelayConn) bool { return q.hasRequested(index, relay) }
+		unasked := slices.DeleteFunc(q.listUntriedStreams(index, now), hasRequested)
 		for _, relay := range unasked {
 			replacements, _ = addToPlans(replacements, relay, wire.SlotSingleUse, index, site)
 		}
 		if !needsRelay || len(unasked) > 0 || isResponsive && q.routes.streams[index].hasBacklog(now) {
 			continue
 		}
-		relays := slices.DeleteFunc(slices.Clone(q.routes.streams[index].relays), func(relay *RelayConn) bool {
-			return isTooFar(relay) || q.hasRequested(index, relay)
-		})
+		relays := slices.DeleteFunc(slices.Clone(q.routes.streams[index].relays), hasRequested)
 		// The budget must give each site one further relay before it gives any a second.
 		if len(relays) > 1 && !m.hasSpareCredit(now) && (m.rerouteBudget.IsHalfSpent() || len(plans) >= maxRedundantPlanCount) {
 			relays = sortRelays(relays, site, now)[:1]

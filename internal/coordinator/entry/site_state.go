@@ -41,6 +41,8 @@ const (
 // siteTracker holds what the relays report about a site.
 type siteTracker struct {
 	name, region string
+	// rosterNumber is detector.rosterCount of the last roster that listed the site.
+	rosterNumber uint64
 	// relays are reachable and have a stream. workingRelays are those among them that do not report it unresponsive.
 	relays, workingRelays []*RelayConn
 	// incarnation is at most that of each stream in relays.
@@ -55,8 +57,9 @@ type siteTracker struct {
 	offlineUntil time.Duration
 	// resumedAt is when a relay last reported a new or resumed stream.
 	resumedAt time.Duration
-	// backloggedAt is when a relay last replaced a report of the site's backlog, or 0.
-	backloggedAt time.Duration
+	// backloggedAt is when a relay last replaced a report of the site's backlog, or 0. backlogObserver is that relay.
+	backloggedAt    time.Duration
+	backlogObserver *RelayConn
 }
 
 // getSite returns the tracker of the named site. A new site has offlineDelay to attach.
@@ -69,14 +72,23 @@ func (d *detector) getSite(name string, now time.Duration) *siteTracker {
 	return site
 }
 
-// trackRoster returns the trackers of sites, in a slice that is never modified.
+// restartJudgment gives the site offlineDelay to attach, as a new one has.
+func (s *siteTracker) restartJudgment(now time.Duration) {
+	s.workedAt, s.offlineUntil, s.isFailureObserved = now, 0, false
+}
+
+// trackRoster returns the trackers of sites, in a slice that is never modified. A site that rejoins is judged like a new one.
 func (d *detector) trackRoster(sites *roster.Roster, now time.Duration) []*siteTracker {
 	if sites != d.trackedRoster {
 		d.trackedRoster, d.trackedSites = sites, make([]*siteTracker, len(sites.Sites))
 		for index, site := range sites.Sites {
-			d.trackedSites[index] = d.getSite(site.Name, now)
-			d.trackedSites[index].region = site.Region
+			tracker := d.getSite(site.Name, now)
+			if tracker.rosterNumber != d.rosterCount {
+				tracker.restartJudgment(now)
+			}
+			d.trackedSites[index], tracker.region, tracker.rosterNumber = tracker, site.Region, d.rosterCount+1
 		}
+		d.rosterCount++
 	}
 	return d.trackedSites
 }
@@ -157,14 +169,20 @@ func (s *siteTracker) hasBacklog(now time.Duration) bool {
 	})
 }
 
-// recordBacklogs notes that the backlogs of replaced, which may be nil, lasted until now.
-func (d *detector) recordBacklogs(replaced *wire.Presence, now time.Duration) {
-	if replaced == nil {
+// recordBacklogs notes that the backlogs of the relay's presence, which is about to be replaced, lasted until now.
+func (d *detector) recordBacklogs(relay *RelayConn, now time.Duration) {
+	if relay.presence == nil {
 		return
 	}
-	for _, name := range replaced.BackloggedSites {
-		d.getSite(name, now).backloggedAt = now
+	for _, name := range relay.presence.BackloggedSites {
+		site := d.getSite(name, now)
+		site.backloggedAt, site.backlogObserver = now, relay
 	}
+}
+
+// hasFailedSinceBacklog reports whether the last relay that has heard the site's queue advance finds it unresponsive. Idle streams may still count as working.
+func (s *siteTracker) hasFailedSinceBacklog() bool {
+	return slices.Contains(s.relays, s.backlogObserver) && !slices.Contains(s.workingRelays, s.backlogObserver)
 }
 
 // observeSite returns the state that the current reports show, which is never siteOffline.
@@ -173,7 +191,7 @@ func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 		return siteOnline
 	}
 	if d.isAttachDelayed(site, now) {
-		site.workedAt, site.offlineUntil, site.isFailureObserved = now, 0, false
+		site.restartJudgment(now)
 		return siteUnknown
 	}
 	for _, relay := range site.workingRelays {

@@ -15,7 +15,7 @@ var errSuspended = errors.New("this coordinator is not an entry")
 func (m *Machine) Suspend(now time.Duration) {
 	m.isolationCause, m.isolatedSince, m.isolatedAt, m.suspendedAt, m.askingSince = errSuspended, now, now, now, 0
 	for _, site := range m.sitesByName {
-		site.workedAt, site.offlineUntil, site.isFailureObserved = now, 0, false
+		site.restartJudgment(now)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -225,5 +226,29 @@ func TestSiteThatDiesBesideAPausedCoordinatorFailsNoQuery(t *testing.T) {
 				requireNoFailure(t, responses, responses[0].sentAt+time.Second)
 			})
 		}
+	}
+}
+
+// There is one path, and the rounds stand for those of a large network and its queues. A relay's timeout is then half of the gather.
+func TestPowerLossWithLongRoundsFailsNoQuery(t *testing.T) {
+	for name, listHosts := range map[string]func(*hospital) []*host{
+		"site":         func(h *hospital) []*host { return []*host{h.node.host} },
+		"coordinators": func(h *hospital) []*host { return []*host{h.routes[0].host, h.routes[1].host} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			c.tuning = config.RelayTuning{SecondPathRate: new(0.0), MinRoundInterval: config.Duration(250 * time.Millisecond)}
+			o, failed := &outage{cluster: c, kind: findOutageKind("power loss")}, c.coordinators[:coordinatorsPerRegion]
+			var responses []*response
+			require.NoError(t, c.runScenario(func(driver *task) {
+				c.sendLoad(driver, *outageRate, 4*time.Second)
+				responses = c.sendLoad(driver, peakRate/2, time.Second, failed...)
+				o.scheduleSteps(listHosts(c.hospitals[0]), 0, time.Minute)
+				responses = append(responses, c.sendLoad(driver, peakRate/2, 2*time.Second, failed...)...)
+				driver.sleep(queryTimeout)
+			}))
+			requireNoFailure(t, responses, responses[0].sentAt+time.Second)
+		})
 	}
 }

@@ -203,3 +203,24 @@ func TestBacklogWithFewAcknowledgementsSavesNoEscalation(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, len(listEscalatingSeeds(t, 9029, 9238)), 0)
 }
+
+// On one path the site's other streams are idle, and so count as working for another second.
+func TestSiteThatFailsWithABacklogIsLate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 3, datasetCount, nil)
+	c.tuning.SecondPathRate = new(0.0)
+	site := c.hospitals[0].node
+	var responses []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, peakRate, 2*time.Second)
+		byteCount := site.byteCount
+		c.sendLoad(driver, peakRate, time.Second)
+		site.hadFault, site.uplinkBytesPerSecond = true, (site.byteCount-byteCount)*9/10
+		c.sendLoad(driver, peakRate, 4*time.Second)
+		site.cutPower()
+		c.sendLoad(driver, peakRate, 500*time.Millisecond)
+		responses = c.sendLoad(driver, peakRate, time.Second)
+		c.waitForResults(driver)
+	}))
+	requireNoFailure(t, responses, responses[0].sentAt)
+}
