@@ -7,7 +7,7 @@
 | cause | fix |
 |---|---|
 | The entry did not ask a relay whose timeout would end after the deadline. With long rounds that timeout is up to 1 s, and a silent stream is reported after 1.3 s. The unasked stream then kept the site from counting as late, and a healthy site's backup region was never asked. | The entry asks until the deadline, and the relay may reply in the status grace. A stream counts as tried once it has a status and has had time to reply. |
-| A site with a short backlog lost power. Its idle streams still counted as working, so it looked like one whose queue had just drained. | The backlog no longer counts once the relay that reported it finds the site unresponsive. |
+| A site with a short backlog lost power. Its idle streams still counted as working, so it looked like one whose queue had just drained. | A backlog counts only if the site was heard during the query. |
 | Hedges double the load, and one refusal for overload makes every late site shed. | None here. The error now names that cause. |
 
 Each run has about 900 queries at 200 a second, from 1 s before the failure to 3.5 s after it, and one seed.
@@ -21,4 +21,12 @@ Each run has about 900 queries at 200 a second, from 1 s before the failure to 3
 
 All but one or two of the entries' remaining failures with hedges followed a refusal, apart from four more with 2 cores.
 
-**Test.** `TestPowerLossWithLongRoundsFailsNoQuery` and `TestSiteThatFailsWithABacklogIsLate`, in which 10 of 183 and 52 of 210 queries failed before.
+**Wrong guess.** The first version ignored a backlog once its relay found the site unresponsive. A narrow uplink is silent during one large write too, so link schedules saved escalations again. The table has that version.
+
+**Found on the way** by 1,500 link schedules from seed 20001, of which three saved an escalation:
+
+- A site was heard in a backlog, and then silent on every stream. It now counts as shed while it has a stream.
+- The final status of the site's only working stream was delayed, and the timeouts of the cut ones decided. The query now awaits it in the status grace.
+- In seed 20003 a site is silent during a whole query, which remains a [limit](../../docs/fault-model.md#total-silence-is-a-failure).
+
+**Test.** `TestLateReportsSaveNoEscalation` has the first two. `TestPowerLossWithLongRoundsFailsNoQuery` and `TestSiteThatFailsWithABacklogIsLate`, which fail without the fixes, cover the outage.

@@ -54,10 +54,10 @@ func (d *detector) getObservationTime(site *siteTracker, now time.Duration) time
 // isSiteLate reports whether the site itself is the reason that q lacks its reply.
 func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
-	// A backlog that drains just before the deadline leaves no time for the requests that it held back.
-	hasDrained := state == siteOnline && site.backloggedAt > q.startedAt && !site.hasFailedSinceBacklog()
+	// A backlog that drains just before the deadline leaves no time for the requests that it held back, and one large write is a silence.
+	hadBacklog := len(site.relays) > 0 && site.getBacklogProgressTime() > q.startedAt
 	switch {
-	case now >= q.getDeadline() && (hasDrained || site.hasBacklog(now) || len(q.listUntriedStreams(siteIndex, now)) > 0):
+	case now >= q.getDeadline() && (hadBacklog || site.hasBacklog(now) || len(q.listUntriedStreams(siteIndex, now)) > 0):
 		return false
 	case (q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex)) && !paths.isShed:
 		return true

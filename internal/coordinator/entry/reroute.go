@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -70,10 +71,15 @@ func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
 	return false
 }
 
-// hasTried reports whether relay has given the site a status, and a reply has had time to follow. That time fits into the status grace.
+// hasTried reports whether relay has given the site its final status, which may be a deferral that no other stream has carried.
+// For a request too late for that, any status suffices once a reply has had time to follow. That time fits into the status grace.
 func (q *Query) hasTried(siteIndex int, relay *RelayConn, now time.Duration) bool {
 	for sent, status := range q.listRequests(siteIndex) {
-		if sent.relay == relay && status != wire.ItemNone && now-sent.sentAt >= min(relay.getTimeout(), responseTimeout+relay.getRoundTrip()) {
+		if sent.relay != relay || status == wire.ItemNone {
+			continue
+		}
+		isPending, isLateRequest := status == wire.ItemLate || status == wire.ItemSuspected, sent.sentAt+gather.MinSiteTimeout > q.getDeadline()
+		if !isPending || isLateRequest && now-sent.sentAt >= min(relay.getTimeout(), responseTimeout+relay.getRoundTrip()) {
 			return true
 		}
 	}

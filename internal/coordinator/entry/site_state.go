@@ -180,9 +180,13 @@ func (d *detector) recordBacklogs(relay *RelayConn, now time.Duration) {
 	}
 }
 
-// hasFailedSinceBacklog reports whether the last relay that has heard the site's queue advance finds it unresponsive. Idle streams may still count as working.
-func (s *siteTracker) hasFailedSinceBacklog() bool {
-	return slices.Contains(s.relays, s.backlogObserver) && !slices.Contains(s.workingRelays, s.backlogObserver)
+// getBacklogProgressTime returns the latest time at which a relay may have heard the site's queue advance.
+// The report outlasts the last reply by gather.MinSiteTimeout if the site has been silent since.
+func (s *siteTracker) getBacklogProgressTime() time.Duration {
+	if slices.Contains(s.relays, s.backlogObserver) && !slices.Contains(s.workingRelays, s.backlogObserver) {
+		return s.backloggedAt - gather.MinSiteTimeout
+	}
+	return s.backloggedAt
 }
 
 // observeSite returns the state that the current reports show, which is never siteOffline.

@@ -204,7 +204,13 @@ func TestBacklogWithFewAcknowledgementsSavesNoEscalation(t *testing.T) {
 	require.Equal(t, len(listEscalatingSeeds(t, 9029, 9238)), 0)
 }
 
-// On one path the site's other streams are idle, and so count as working for another second.
+// In one schedule a site in a backlog falls silent during a query. In the other, the final status of a site's only working stream is delayed.
+func TestLateReportsSaveNoEscalation(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, len(listEscalatingSeeds(t, 21019, 20463)), 0)
+}
+
+// The report of the backlog outlasts the site by 1 s. It must not fail the queries during which the site was never heard.
 func TestSiteThatFailsWithABacklogIsLate(t *testing.T) {
 	t.Parallel()
 	c := newCluster(*firstSeed, 3, datasetCount, nil)
@@ -218,7 +224,8 @@ func TestSiteThatFailsWithABacklogIsLate(t *testing.T) {
 		site.hadFault, site.uplinkBytesPerSecond = true, (site.byteCount-byteCount)*9/10
 		c.sendLoad(driver, peakRate, 4*time.Second)
 		site.cutPower()
-		c.sendLoad(driver, peakRate, 500*time.Millisecond)
+		// The last replies leave the uplink and reach the relay, which reports at its next poll.
+		c.sendLoad(driver, peakRate, max(site.uplinkIdleAt-c.now, 0)+2*site.getDelay(c.hospitals[0].routes[0].host)+livenessPollInterval)
 		responses = c.sendLoad(driver, peakRate, time.Second)
 		c.waitForResults(driver)
 	}))
