@@ -37,10 +37,10 @@ var expirySeed = maphash.MakeSeed()
 
 // maintainCredentials keeps the credentials and the shared files beside
 // networkFile current, applies that file, and disconnects revoked, expired and outdated peers, until ctx is done.
-func maintainCredentials(ctx context.Context, shared Runtime, networkFile string, interval time.Duration) {
+func maintainCredentials(ctx context.Context, shared Runtime, networkFile string, pending pendingNetwork, interval time.Duration) {
 	factory := promauto.With(shared.Metrics)
 	maintainer := &maintainer{
-		Runtime: shared, networkFile: networkFile,
+		Runtime: shared, networkFile: networkFile, pending: pending,
 		lastContact: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "oncopool_authority_last_contact_timestamp_seconds",
 			Help: "When the node last fetched the revocation list; NaN in a network without an authority.",
@@ -80,6 +80,7 @@ type maintainer struct {
 	Runtime
 	networkFile    string
 	networkContent []byte
+	pending        pendingNetwork
 	// hasNetworkFailed is set if the last followNetwork failed.
 	hasNetworkFailed bool
 	lastContact      prometheus.Gauge

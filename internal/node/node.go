@@ -94,6 +94,13 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 		return err
 	}
 	defer lock.Close()
+	pending, err := loadPendingNetwork(settings.DataDir)
+	if err != nil {
+		return err
+	}
+	if pending.cause != nil {
+		shared.markOutdated(pending.cause)
+	}
 	if shared.Trace, err = querytrace.Open(settings.Name); err != nil {
 		return err
 	}
@@ -113,7 +120,7 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	interval := cmp.Or(options.maintenanceInterval, defaultMaintenanceInterval)
-	background.Go(func() { maintainCredentials(ctx, shared, settings.NetworkFile, interval) })
+	background.Go(func() { maintainCredentials(ctx, shared, settings.NetworkFile, pending, interval) })
 
 	shared.Logger.Info("starting", "version", GetVersion(), "pid", os.Getpid(), "has_faults", settings.Faults != nil)
 	if err := runRole(ctx, shared); err != nil {

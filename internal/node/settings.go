@@ -74,17 +74,25 @@ func loadNetwork(path string, dial transport.DialFunc, credentials *pki.Credenti
 // A second failure in a row sets the result of CheckSettings.
 func (m *maintainer) followNetwork() (shouldRetry bool) {
 	err := m.reloadNetwork()
-	if err == nil && m.client != nil {
-		err = m.client.CheckNetworkFile()
+	if m.client != nil {
+		sentContent, storeErr := m.client.GetNetworkFile()
+		err = errors.Join(err, m.pending.update(sentContent, storeErr, m.networkContent))
 	}
 	isRepeated := m.hasNetworkFailed
 	m.hasNetworkFailed = err != nil
 	if err == nil {
 		m.watchers.outdatedErr.Store(nil)
-	} else if isRepeated && m.watchers.outdatedErr.Swap(new(fmt.Errorf("this node cannot apply the current network file: %w", err))) == nil {
-		m.Logger.Error("the node is not ready, because it cannot apply the current network file", "error", err)
+	} else if isRepeated {
+		m.markOutdated(err)
 	}
 	return err != nil && !isRepeated
+}
+
+// markOutdated makes CheckSettings fail with cause.
+func (r *Runtime) markOutdated(cause error) {
+	if r.watchers.outdatedErr.Swap(new(fmt.Errorf("this node cannot apply the current network file: %w", cause))) == nil {
+		r.Logger.Error("the node is not ready, because it cannot apply the current network file", "error", cause)
+	}
 }
 
 // reloadNetwork applies the network file if it has changed. An invalid one leaves the settings as they are, and is no error.

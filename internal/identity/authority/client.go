@@ -40,12 +40,14 @@ var ErrMovePending = errors.New("it has not responded yet")
 // Client keeps one node's credentials and shared files current. It is not safe
 // for concurrent use.
 type Client struct {
+	address     string
+	dial        transport.DialFunc
+	httpClient  *http.Client
+	credentials *pki.Credentials
+	filesDigest string
+	// networkFile and networkFileErr are the results of GetNetworkFile.
+	networkFile    []byte
 	networkFileErr error
-	address        string
-	dial           transport.DialFunc
-	httpClient     *http.Client
-	credentials    *pki.Credentials
-	filesDigest    string
 	// move is nil unless the first request to a new address has no result that checkFiles has taken.
 	move *pendingMove
 }
@@ -91,9 +93,13 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	if err == nil && response.FilesDigest != "" {
 		c.filesDigest = response.FilesDigest
 	}
-	c.networkFileErr = nil
-	if cause := cmp.Or(filesErr, err); sentNetwork != nil && config.IsNodeFault(cause) && !hasContent(filepath.Join(directory, config.NetworkFileName), sentNetwork) {
-		c.networkFileErr = cause
+	switch cause := cmp.Or(filesErr, err); {
+	case sentNetwork == nil:
+	case hasContent(filepath.Join(directory, config.NetworkFileName), sentNetwork):
+		c.networkFile, c.networkFileErr = sentNetwork, nil
+	case config.IsNodeFault(cause):
+		// With the earlier digest, a revert would look like files that the authority withholds.
+		c.networkFile, c.networkFileErr, c.filesDigest = sentNetwork, cause, ""
 	}
 	if lists := c.credentials.EncodeRevocationsBeyond(response.RevocationNumber); lists != nil && err == nil {
 		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
@@ -101,8 +107,10 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	return changedNames, errors.Join(err, filesErr)
 }
 
-// CheckNetworkFile returns why the last response to Update left this node with another network file than the other nodes, or nil.
-func (c *Client) CheckNetworkFile() error { return c.networkFileErr }
+// GetNetworkFile returns the latest network file from Update that the other nodes accept, or nil, and why this node could not store it.
+func (c *Client) GetNetworkFile() (content []byte, storeErr error) {
+	return c.networkFile, c.networkFileErr
+}
 
 func hasContent(path string, expected []byte) bool {
 	existing, err := os.ReadFile(path)
