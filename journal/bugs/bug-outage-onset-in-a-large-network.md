@@ -21,7 +21,7 @@ Each run has about 900 queries at 200 a second, from 1 s before the failure to 3
 
 All but one or two of the entries' remaining failures with hedges followed a refusal, apart from four more with 2 cores.
 
-**Wrong guess.** The first version ignored a backlog once its relay found the site unresponsive. A narrow uplink is silent during one large write too, so link schedules saved escalations again. The table has that version.
+**Wrong guess.** The first version ignored a backlog once its relay found the site unresponsive. A narrow uplink is silent during one large write too, so link schedules saved escalations again. The table has that version. With the final one, 4, 1, 0 and 118 queries failed without hedges.
 
 **Found on the way** by 1,500 link schedules from seed 20001, of which three saved an escalation:
 

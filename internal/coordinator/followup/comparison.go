@@ -71,14 +71,14 @@ func (c *siteChanges) formatSentences() string {
 	return text.String()
 }
 
-func describeSaved(first, further *answer.Record) (client.FollowUp, error) {
+func (s *Service) describeSaved(first, further *answer.Record) (client.FollowUp, error) {
 	state := client.FollowUp{State: client.FollowUpUnchanged, FirstQueryID: first.Inputs.QueryID, QueryID: further.Inputs.QueryID}
 	changes, cause, effect := compareSites(first, further), "Missing sites have returned", ", and the suggestion is the same."
 	if len(changes.returned) == 0 { // Earlier releases saved such answers.
 		cause = "The network has asked again"
 	}
 	switch {
-	case isChanged(first, further):
+	case isChanged(first, further, s.GetDefinitions().Active.Definition):
 		state.State, effect = client.FollowUpChanged, ", and the result has changed."
 	case further.Decision.HasFigures() && !first.Decision.HasFigures():
 		effect = ". No therapy is suggested, but the further answer now has figures."

@@ -148,7 +148,7 @@ func (s *Service) describeRequest(ctx context.Context, first *answer.Record, req
 	case err != nil:
 		return client.FollowUp{}, err
 	case p.further != nil:
-		return describeSaved(first, p.further)
+		return s.describeSaved(first, p.further)
 	case p.endCause != "":
 		message := messagesByCause[p.endCause]
 		return client.FollowUp{State: client.FollowUpExpired, FirstQueryID: first.Inputs.QueryID, Message: message}, nil

@@ -16,7 +16,11 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/vocabulary"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -62,6 +66,22 @@ func TestEarlierReleaseSeesNoFollowUpWhoseProfileItWouldMisread(t *testing.T) {
 		n.setAbsence(evidence.ReasonNone, 0)
 		time.Sleep(time.Minute)
 		n.expectAttemptCount(2, 2)
+	})
+}
+
+func TestRenamedTherapyIsNoChange(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		const smallHolder = holderCount
+		n.runLocked(func() { n.sites[smallHolder].patientCount = 8 })
+		n.setAbsence(evidence.ReasonNone, 0)
+		n.setAbsence(evidence.ReasonOffline, smallHolder)
+		first := decodeBody[client.Answer](t, n.submitQuery("q", true))
+		therapies := append(eligibility.DefaultTherapies(), eligibility.Therapy{Name: "house_protocol"})
+		therapies[0].Name, therapies[0].FormerName = "renamed", therapies[0].Name
+		require.Equal(t, first.Ranking[0].Therapy, therapies[0].FormerName)
+		n.definitions.Store(definitions.NewSet(definition.NewDefinition(therapies, vocabulary.BuiltinVocabulary(), client.EndpointResponse)))
+		n.setAbsence(evidence.ReasonNone, smallHolder)
+		require.Equal(t, n.expectStateAfterAMinute("q", client.FollowUpUnchanged).Therapies[0], "renamed")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/tally"
@@ -131,10 +132,14 @@ func IsNeeded(record *answer.Record) bool {
 	return record.Inputs.MethodVersion >= minMethodVersion && findGap(record).severity != severityNone
 }
 
-// isChanged reports whether the answers suggest different therapies. An escalation suggests none.
-func isChanged(first, further *answer.Record) bool {
-	listSuggested := func(record *answer.Record) []string {
-		return slices.Sorted(slices.Values(record.Decision.ListLeadingSet()))
+// isChanged reports whether the answers suggest different therapies. An escalation suggests none. active has the former names of renamed ones.
+func isChanged(first, further *answer.Record, active *definition.Definition) bool {
+	listSuggested := func(record *answer.Record) (names []string) {
+		for _, name := range record.Decision.ListLeadingSet() {
+			names = append(names, active.GetOriginalName(name))
+		}
+		slices.Sort(names)
+		return names
 	}
 	return !slices.Equal(listSuggested(first), listSuggested(further))
 }

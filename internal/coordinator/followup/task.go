@@ -175,12 +175,12 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 		},
 		Timeout: client.MaxTimeout, IsBackground: true,
 		PrepareSave: func(candidate *answer.Record) ([]string, error) {
-			now := w.GetTime()
-			if !t.acceptCandidate(first, candidate, t.expiresAt.Sub(now)) {
+			now, hasChanged := w.GetTime(), isChanged(first, candidate, definition.Definition)
+			if !t.acceptCandidate(first, candidate, hasChanged, t.expiresAt.Sub(now)) {
 				return nil, backend.ErrDiscarded
 			}
 			indexNames := []string{w.formatEventName(eventClosed, t.firstID)}
-			if isChanged(first, candidate) { // the row of the first answer may be days old
+			if hasChanged { // the row of the first answer may be days old
 				indexNames = append(indexNames, recent.FormatIndexName(inputs.Requester, p.furtherID, now))
 			}
 			return indexNames, nil
@@ -189,9 +189,9 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 }
 
 // acceptCandidate reports whether candidate is to be the follow-up, and otherwise notes what to wait for.
-func (t *task) acceptCandidate(first, candidate *answer.Record, remainingLifetime time.Duration) bool {
+func (t *task) acceptCandidate(first, candidate *answer.Record, hasChanged bool, remainingLifetime time.Duration) bool {
 	changes := compareSites(first, candidate)
-	judged, awaitedSites := judgeCandidate(first, candidate, &changes, t.returnedSites)
+	judged, awaitedSites := judgeCandidate(first, candidate, &changes, t.returnedSites, hasChanged)
 	t.awaitedSites = awaitedSites
 	if t.returnedSites == nil {
 		t.returnedSites = map[string]bool{}

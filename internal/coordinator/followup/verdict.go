@@ -23,8 +23,8 @@ const (
 )
 
 // judgeCandidate also returns the sites whose return is a reason to ask again. returnedSites holds the sites of the gap that
-// an earlier attempt has heard. In a large gap some site is late in every attempt, which does not undo its return.
-func judgeCandidate(first, candidate *answer.Record, changes *siteChanges, returnedSites map[string]bool) (_ verdict, awaitedSites []string) {
+// an earlier attempt has heard. In a large gap some site is late in every attempt, which does not undo its return. hasChanged is the result of isChanged.
+func judgeCandidate(first, candidate *answer.Record, changes *siteChanges, returnedSites map[string]bool, hasChanged bool) (_ verdict, awaitedSites []string) {
 	current, decision := findGap(candidate), candidate.Decision
 	switch {
 	case len(changes.returned)+len(changes.absent)+changes.coveredCount == 0:
@@ -39,7 +39,7 @@ func judgeCandidate(first, candidate *answer.Record, changes *siteChanges, retur
 		return verdictComplete, nil
 	}
 	// A site that was lost meanwhile matters only if its loss may be what the clinician would be told of.
-	isLossSuspected := isChanged(first, candidate) || !decision.HasFigures()
+	isLossSuspected := hasChanged || !decision.HasFigures()
 	for index := range candidate.Inputs.Sites {
 		site := &candidate.Inputs.Sites[index]
 		isOnlyLate := returnedSites[site.Name] && (site.Reason == evidence.ReasonLate || site.Reason == evidence.ReasonShed)
