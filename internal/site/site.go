@@ -127,6 +127,9 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 }
 
 func run(ctx context.Context, cfg *config.Site, runtime node.Runtime, beforeServe func(*site) error) error {
+	if runtime.OwnsProcess {
+		defer versions.LimitGarbage()()
+	}
 	journal, err := segment.Create(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName))
 	if err != nil {
 		return err

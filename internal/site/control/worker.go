@@ -47,7 +47,13 @@ type taskMessage struct {
 type (
 	offeredRunnerKey struct{}
 	senderRunnerKey  struct{}
+	minTimeoutKey    struct{}
 )
+
+// WithMinTaskTimeout returns a context in which TaskTimeouts.Total is at least timeout.
+func WithMinTaskTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, minTimeoutKey{}, timeout)
+}
 
 // OfferRunner returns a context in which SendCommand runs the tasks that its command causes. The command's
 // process then takes their memory, as that of an import does, and the memory limit of the site need not allow for them.
@@ -133,7 +139,8 @@ func (s *senderRunner) runTask(ctx context.Context, task []byte) (output []byte,
 
 // AwaitTaskOutput calls sendTask, and returns the output that AnswerTask writes to the input of decoder. After an error the caller must close that input.
 func AwaitTaskOutput(ctx context.Context, timeouts TaskTimeouts, sendTask func() error, decoder *json.Decoder) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeouts.Total, ErrTaskTimeout)
+	minTimeout, _ := ctx.Value(minTimeoutKey{}).(time.Duration)
+	ctx, cancel := context.WithTimeoutCause(ctx, max(timeouts.Total, minTimeout), ErrTaskTimeout)
 	defer cancel()
 	var missedCount atomic.Int32
 	var message taskMessage

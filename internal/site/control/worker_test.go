@@ -49,6 +49,17 @@ func TestSiteWaitsForARunningSenderUntilTheTimeout(t *testing.T) {
 	}
 }
 
+func TestSiteWaitsLongerForTheTaskOfLargeEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runInSender, _ := connectSender(t, func(_ context.Context, task []byte) ([]byte, error) {
+			time.Sleep(2 * senderTaskTimeout)
+			return task, nil
+		})
+		_, err := runInSender(WithMinTaskTimeout(t.Context(), 3*senderTaskTimeout), []byte("task"))
+		require.NoError(t, err)
+	})
+}
+
 func TestSiteAbandonsAStoppedSenderAndIgnoresItsLateOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runInSender, senderConn := connectSender(t, nil)

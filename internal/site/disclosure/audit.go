@@ -122,7 +122,7 @@ func (v *Version) listRowsByBlock(p profile.Profile) map[string][]cohort.Row {
 	var layout blockLayout
 	query, maxPatientCount := v.index.Resolve(p)
 	cancerType := v.index.GetCancerTypeIndex(p.CancerType)
-	record, _ := v.stored.Sections.findRecord(hashSectionKey(query, cancerType))
+	record, _ := v.stored.sections.findRecord(hashSectionKey(query, cancerType))
 	parseSections(record, &layout)
 	if maxPatientCount == 0 || len(layout.blocks) == 0 {
 		return nil

@@ -71,7 +71,7 @@ func (v *Version) StartReplies(profiles []profile.Profile, scratch *Scratch) {
 			}
 		}
 	}
-	scratch.recordPrefetcher.prefetchRecords(&v.stored.Exceptions)
+	scratch.recordPrefetcher.prefetchBuckets(&v.stored.exceptions)
 }
 
 func (l *lookup) needsMatch() bool { return l.maxPatientCount > 0 && l.tallyRecord == nil }
@@ -98,7 +98,7 @@ func (v *Version) FinishReply(index int, scratch *Scratch) evidence.Reply {
 	return evidence.Reply{State: evidence.Included, Packet: packet}
 }
 
-// recordPrefetcher loads what recordTable.findRecord will read for a batch of hashes.
+// recordPrefetcher loads what findRecord will read for a batch of hashes.
 type recordPrefetcher struct {
 	hashes    []uint64
 	positions []int
@@ -107,6 +107,14 @@ type recordPrefetcher struct {
 }
 
 func (p *recordPrefetcher) addHash(hash uint64) { p.hashes = append(p.hashes, hash) }
+
+// prefetchBuckets consumes the added hashes.
+func (p *recordPrefetcher) prefetchBuckets(table *packedTable) {
+	for _, hash := range p.hashes {
+		p.sum += table.prefetchBucket(hash)
+	}
+	p.hashes = p.hashes[:0]
+}
 
 // prefetchRecords consumes the added hashes.
 func (p *recordPrefetcher) prefetchRecords(table *recordTable) {

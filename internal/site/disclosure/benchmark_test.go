@@ -39,7 +39,7 @@ func BenchmarkBuild(b *testing.B) {
 		for b.Loop() {
 			version = buildVersion(b, nil, courses)
 		}
-		b.ReportMetric(float64(len(version.stored.Exceptions.Hashes)), "exceptions")
+		b.ReportMetric(float64(version.stored.exceptions.recordCount), "exceptions")
 		b.ReportMetric(float64(len(version.stored.Tallies.Hashes)), "tallies")
 	})
 }
@@ -49,9 +49,11 @@ func BenchmarkRefresh(b *testing.B) {
 		previous, courses := buildVersion(b, nil, generateExport(b, patientCount, 0)), generateExport(b, patientCount, 1)
 		var state buildState
 		for b.Loop() {
-			state, _ = buildVersion(b, previous, courses).loadBuildState(true)
+			state, _ = buildVersion(b, previous, courses).loadBuildState()
 		}
-		b.ReportMetric(float64(len(state.retired)), "retired")
+		retiredCount := 0
+		require.NoError(b, state.readRetired(func(*retiredRelease) { retiredCount++ }))
+		b.ReportMetric(float64(retiredCount), "retired")
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -75,6 +76,10 @@ type BuildInput struct {
 	// drops such a release from its history. A wrong true breaks the guard's invariants; nil treats
 	// every release as sent. It is called concurrently.
 	IsUnsent func(id evidence.ReleaseID, evidenceVersion uint64) bool
+	// ScratchDirectory takes the encrypted temporary files of a large history. If it is empty, the system's temporary directory does.
+	ScratchDirectory string
+	// residentBytes replaces defaultResidentBytes in tests.
+	residentBytes int
 }
 
 // GetPseudonym returns the keyed hash that stands for patientID at a site.
@@ -112,7 +117,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 	d := &Draft{input: input, stored: *stored}
 	d.input.Courses = nil
 	if input.Previous != nil {
-		if d.state, err = input.Previous.loadBuildState(true); err != nil {
+		if d.state, err = input.Previous.loadBuildState(); err != nil {
 			return nil, err
 		}
 		d.previousSource = input.Previous.getSource(d.state, input.Definition)
@@ -194,7 +199,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := input.Previous.loadBuildState(true)
+	state, err := input.Previous.loadBuildState()
 	if err != nil {
 		return nil, err
 	}
@@ -283,8 +288,9 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 }
 
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
-// state.retired is that of input.Previous.
-func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState) (*Version, error) {
+// state.readRetired is that of input.Previous.
+func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState) (_ *Version, err error) {
+	defer catchScratchError(&err)
 	if err := stored.resolveTable(input, previousTable, state); err != nil {
 		return nil, err
 	}
@@ -293,7 +299,14 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if input.WalksLinks {
 		personLinks, stored.AppliedLinkCount = nil, 0
 	}
-	earlier := newHistory(len(state.source.Pseudonyms), personLinks)
+	paging := pagingOptions{input.ScratchDirectory, cmp.Or(input.residentBytes, defaultResidentBytes)}
+	earlier := newHistory(len(state.source.Pseudonyms), personLinks, paging)
+	tallies := newTallyLog(paging.divideMemory(minorListDivisor))
+	defer earlier.freeResources()
+	defer tallies.closeFiles()
+	if input.WalksLinks && len(stored.Links) > 0 {
+		earlier.prefixLists = make(prefixLists, len(state.source.Pseudonyms))
+	}
 	var isRenumbered bool
 	var historyErr error
 	var historyLoad sync.WaitGroup
@@ -302,7 +315,7 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 		if input.IsUnsent != nil {
 			stored.PrunedGeneration = uint16(len(stored.Numbers) - 1)
 		}
-		historyLoad.Go(func() { isRenumbered, historyErr = earlier.addVersion(ctx, input, state.retired) })
+		historyLoad.Go(func() { isRenumbered, historyErr = earlier.addVersion(ctx, input, state.readRetired) })
 	}
 	version, err := newVersion(stored, input.Key)
 	if err != nil {
@@ -317,26 +330,32 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if isRenumbered {
 		stored.AppliedLinkCount = len(stored.Links)
 	}
-	g := newGuard(version, input, earlier)
-	if input.WalksLinks && len(stored.Links) > 0 {
-		g.linkGuard = newLinkGuard(g, state.retired)
+	g := newGuard(version, input, earlier, tallies)
+	if earlier.prefixLists != nil {
+		if g.linkGuard, err = newLinkGuard(g, state.readRetired); err != nil {
+			return nil, err
+		}
 	}
 	// The class level is complete before any named dimension, so that a first version's packets at that level do not depend on them.
 	for _, scope := range [...]cohort.Scope{cohort.ScopeClasses, cohort.ScopeNamed} {
 		if err := version.decideReleases(ctx, g, scope); err != nil {
 			return nil, err
 		}
-		stored.Exceptions = g.exceptions.buildTable()
+		stored.exceptions = g.exceptions.buildTable()
 		if version.HasSections() && version.noise == nil {
 			g.decideSections(scope, cmp.Or(input.Reverted, input.Previous))
 		}
 	}
-	stored.Tallies = g.tallies.buildTable()
 	if version.HasSections() {
-		stored.Sections = g.sections.buildTable()
+		stored.sections = g.sections.buildTable()
 	}
-	state.retired = g.history.listRetired(g.getMoments)
-	version.loadBuildState = func(bool) (buildState, error) { return state, nil }
+	state.readRetired = g.history.listRetired(g.computeReleaseMoments, paging.divideMemory(minorListDivisor))
+	earlier.freeResources()
+	if tallies.chunks.file != nil {
+		runtime.GC() // A large table then reuses the memory of the history.
+	}
+	stored.Tallies = tallies.buildTable()
+	version.loadBuildState = func() (buildState, error) { return state, nil }
 	return version, nil
 }
 

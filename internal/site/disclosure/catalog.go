@@ -14,7 +14,7 @@ func (v *Version) VisitReleases(newVisitor func() func(p profile.Profile, patien
 }
 
 func (v *Version) visitScope(scope cohort.Scope, newVisitor func() func(p profile.Profile, patientCount int)) {
-	for range collectFromReleases(v, v.stored.Exceptions.newBuilder(), scope, func() releaseVisitor[struct{}] {
+	for range collectFromReleases(v, scope, func() releaseVisitor[struct{}] {
 		visit := newVisitor()
 		var scratch Scratch
 		return func(_ []struct{}, r *releaseCursor, patientCount int) []struct{} {

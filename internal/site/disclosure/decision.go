@@ -54,7 +54,7 @@ func (v *Version) findDecision(matched []cohort.Row, buffer []uint32) decision {
 	if cohort.CountPatients(matched) < v.stored.Policy.Floor {
 		return decision{isAbstention: true, omitted: buffer}
 	}
-	if record, isException := v.stored.Exceptions.findRecord(hashCourses(matched)); isException {
+	if record, isException := v.stored.exceptions.findRecord(hashCourses(matched)); isException {
 		return parseDecision(record, buffer)
 	}
 	var maxGeneration uint16

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 )
 
 const releasesDigestPurpose = "releases digest"
@@ -19,18 +20,20 @@ func (v *Version) ComputeReleasesDigest(parentID [16]byte) []byte {
 	for _, rows := range v.stored.Table.EndpointRows {
 		fmt.Fprintln(output, len(rows), hashCourses(rows))
 	}
-	tables := []*recordTable{&v.stored.Exceptions, &v.stored.Tallies}
 	if v.HasSections() {
-		tables = append(tables, &v.stored.Sections)
 		fmt.Fprintln(output, v.stored.Table.RefinementHash)
 	}
-	for _, table := range tables {
-		fmt.Fprintln(output, len(table.Hashes))
-		for index, hash := range table.Hashes {
-			record := getRecord(table.Records, table.Offsets[index])
+	writeRecords := func(recordCount int, records iter.Seq2[uint64, []byte]) {
+		fmt.Fprintln(output, recordCount)
+		for hash, record := range records {
 			header := binary.AppendUvarint(binary.LittleEndian.AppendUint64(output.AvailableBuffer(), hash), uint64(len(record)))
 			_, _ = output.Write(append(header, record...))
 		}
+	}
+	writeRecords(v.stored.exceptions.recordCount, v.stored.exceptions.listRecords)
+	writeRecords(len(v.stored.Tallies.Hashes), v.stored.Tallies.listRecords)
+	if v.HasSections() {
+		writeRecords(v.stored.sections.recordCount, v.stored.sections.listRecords)
 	}
 	_ = output.Flush()
 	return mac.Sum(nil)

@@ -383,7 +383,7 @@ func TestRepliesWithoutADimension(t *testing.T) {
 	version := buildVersion(t, nil, parseCourses(repeatCourse("a", 20, "LUAD IV")...))
 	// The source of an import before evidence format 5 has no backgrounds.
 	old := buildVersion(t, nil, generateExport(t, 300, 0))
-	require.Value(old.loadBuildState(false)).source.Backgrounds = nil
+	require.Value(old.loadBuildState()).source.Backgrounds = nil
 	old = require.Value(Rebuild(BuildInput{Number: 2, Previous: old, Definition: testDefinition, Key: testKey}))
 	bounds := old.BuildBounds(testDefinition.Vocabulary, testKey, evidence.MaxTableKeyCount)
 	for _, key := range []string{"LUAD||||response|level=regimen", "LUAD||||response|after=platinum", "LUAD||||response|ecog=0-1"} {

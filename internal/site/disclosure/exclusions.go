@@ -40,7 +40,7 @@ func (k *exclusionKeeper) selectExclusions(r *releaseCursor, typeIndex int, coun
 	}
 	query, previousQuery := r.matched.Query, k.previousQueries[typeIndex].WithStratumAndEndpointOf(r.matched.Query)
 	previousType := k.previous.index.GetCancerTypeIndex(r.group.CancerTypes[typeIndex])
-	record, _ := k.previous.stored.Sections.findRecord(hashSectionKey(previousQuery, previousType))
+	record, _ := k.previous.stored.sections.findRecord(hashSectionKey(previousQuery, previousType))
 	kept := cutExclusions(&record)
 	if kept != counted && countDifferences(k.version.hashPatientRows(query), k.previous.hashPatientRows(previousQuery)) < minDistance {
 		return kept

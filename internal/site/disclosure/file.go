@@ -2,12 +2,14 @@ package disclosure
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/hmac"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -98,26 +100,31 @@ type storedVersion struct {
 	ChangedPatientCount int
 	// DroppedRowCount is cohort.Source.CountDroppedRows. It is 0 if a release that did not store it built the version.
 	DroppedRowCount int
-	// Exceptions maps the hashCourses of a matched set to its decision, unless that is
-	// the default. Profiles that match the same courses share a record.
-	Exceptions recordTable
-	// Tallies maps the hash of each broad query to its tally.
-	Tallies recordTable
-	// Sections maps the hashSectionKey of a profile to its exclusions and blocks, if it has any.
-	Sections recordTable
 	// SectionsGeneration is the first generation with sections.
 	SectionsGeneration uint16
 	// ReleasesWithoutPartners holds the sorted hashCourses of the releases that guard.checkPartners has selected.
 	ReleasesWithoutPartners []uint64
+	// exceptions maps the hashCourses of a matched set to its decision, unless that is
+	// the default. Profiles that match the same courses share a record.
+	exceptions packedTable
+	// sections maps the hashSectionKey of a profile to its exclusions and blocks, if it has any.
+	sections packedTable
+
+	// The next three fields must stay last, for tableSplicer.
+	//
+	// Exceptions and Sections hold the two tables above in a file, and are empty in memory.
+	Exceptions, Sections recordTable
+	// Tallies maps the hash of each broad query to its tally.
+	Tallies recordTable
 }
 
 // buildState is the part of an evidence file that only the next build needs.
 type buildState struct {
 	// source is nil in format 2.
 	source *cohort.Source
-	// retired holds the releases that only earlier versions use.
-	retired []retiredRelease
-	// isArchived is set if ArchiveFile has removed retired.
+	// readRetired reads the releases that only earlier versions use. It is nil if there is no version.
+	readRetired retiredReader
+	// isArchived is set if ArchiveFile has removed those.
 	isArchived bool
 }
 
@@ -145,7 +152,7 @@ func (v *Version) WriteFile(path string) error {
 // MoveToFile is WriteFile, and returns the equivalent of Open, which keeps neither the guard's history nor the imported courses in memory.
 func (v *Version) MoveToFile(path string) (*Version, error) {
 	hash := xxhash.New()
-	state, err := v.loadBuildState(true)
+	state, err := v.loadBuildState()
 	if err == nil {
 		err = writeEncrypted(path, v.key, func(output io.Writer) error { return encodeFile(io.MultiWriter(output, hash), v.stored, state) })
 	}
@@ -185,17 +192,43 @@ func encodeFile(output io.Writer, stored *storedVersion, state buildState) error
 }
 
 func encodeValues(output io.Writer, stored *storedVersion, state buildState) error {
-	values := []any{stored, state.source}
-	for batch := range slices.Chunk(state.retired, retiredBatchSize) {
-		values = append(values, batch)
-	}
-	encoder := gob.NewEncoder(output)
-	for _, value := range append(values, []retiredRelease{}) {
-		if err := encoder.Encode(value); err != nil {
-			return err
+	withoutTables := *stored
+	withoutTables.Tallies = recordTable{}
+	encoder := gob.NewEncoder(&tableSplicer{output, []tableColumns{stored.exceptions.getColumns(), stored.sections.getColumns(), stored.Tallies.getColumns()}})
+	var batch []retiredRelease
+	err := encoder.Encode(&withoutTables)
+	encodeValue := func(value any) {
+		if err == nil {
+			err = encoder.Encode(value)
 		}
 	}
-	return nil
+	encodeValue(state.source)
+	if !state.isArchived {
+		readErr := state.readRetired(func(r *retiredRelease) {
+			if batch = append(batch, *r); len(batch) == retiredBatchSize {
+				encodeValue(batch)
+				batch = batch[:0]
+			}
+		})
+		err = cmp.Or(err, readErr)
+	}
+	if len(batch) > 0 {
+		encodeValue(batch)
+	}
+	encodeValue([]retiredRelease{})
+	return err
+}
+
+// decodeFrom sets s to the first value of a gob stream. The result decodes the further values.
+func (s *storedVersion) decodeFrom(values io.Reader) (*gob.Decoder, error) {
+	return decodeInParts(values, s, func(name string) { // Each table is packed before the next one is read.
+		switch name {
+		case "Exceptions":
+			s.exceptions = s.Exceptions.moveToPacked()
+		case "Sections":
+			s.sections = s.Sections.moveToPacked()
+		}
+	})
 }
 
 // Open loads the version at path. It may serve only where CanServe allows it.
@@ -204,7 +237,7 @@ func encodeValues(output io.Writer, stored *storedVersion, state buildState) err
 func Open(path string, key []byte) (*Version, error) {
 	stored := &storedVersion{}
 	identity, err := readFile(path, key, func(values io.Reader, header string) error {
-		err := decodeInParts(values, stored)
+		_, err := stored.decodeFrom(values)
 		if err == nil && header == format2Header {
 			stored.upgradeFormat2()
 		}
@@ -228,26 +261,40 @@ func Open(path string, key []byte) (*Version, error) {
 func (v *Version) attachFile(path string, identity FileIdentity) {
 	key := v.key
 	v.fileIdentity = identity
-	v.loadBuildState = func(needsHistory bool) (buildState, error) { return readBuildState(path, key, identity, needsHistory) }
+	v.loadBuildState = func() (buildState, error) { return readBuildState(path, key, identity) }
 }
 
 // GetFileIdentity returns that of the file that the version was opened from or moved to, or 0.
 func (v *Version) GetFileIdentity() FileIdentity { return v.fileIdentity }
 
-func readBuildState(path string, key []byte, expectedIdentity FileIdentity, needsHistory bool) (buildState, error) {
+func readBuildState(path string, key []byte, identity FileIdentity) (buildState, error) {
+	state, err := decodeBuildState(path, key, identity, nil)
+	state.readRetired = func(visit func(*retiredRelease)) error {
+		_, err := decodeBuildState(path, key, identity, visit)
+		return err
+	}
+	return state, err
+}
+
+// decodeBuildState passes the retired releases to visitRetired, unless that is nil. It does not set buildState.readRetired.
+func decodeBuildState(path string, key []byte, expectedIdentity FileIdentity, visitRetired func(*retiredRelease)) (buildState, error) {
 	var state buildState
 	identity, err := readFile(path, key, func(values io.Reader, header string) error {
 		state.isArchived = header == archivedHeader
 		decoder, err := newDecoderAfterFirstValue(values)
-		if err == nil && header != format2Header {
+		if err == nil && header != format2Header && visitRetired == nil {
 			err = decoder.Decode(&state.source)
+		} else if err == nil && header != format2Header {
+			err = decoder.DecodeValue(reflect.Value{}) // discards the source
 		}
-		for err == nil && needsHistory {
+		for err == nil && visitRetired != nil {
 			var batch []retiredRelease
-			if err = decoder.Decode(&batch); len(batch) == 0 {
+			if err = decoder.Decode(&batch); err != nil || len(batch) == 0 {
 				break
 			}
-			state.retired = append(state.retired, batch...)
+			for index := range batch {
+				visitRetired(&batch[index])
+			}
 		}
 		return err
 	})
@@ -260,6 +307,10 @@ func readBuildState(path string, key []byte, expectedIdentity FileIdentity, need
 	return state, nil
 }
 
+// DropTallies frees the precomputed tallies of a version that no other goroutine uses. It then gives the same packets, more slowly,
+// and is an equal BuildInput.Previous. It must not be written, or passed to ComputeReleasesDigest.
+func (v *Version) DropTallies() { v.stored.Tallies = recordTable{} }
+
 // ArchiveFile removes from the version at path the guard's history, which every later version repeats, and the precomputed
 // tallies. The version then gives the same packets, more slowly. An archived file and one of an earlier format stay unchanged.
 func ArchiveFile(path string, key []byte) error {
@@ -268,8 +319,11 @@ func ArchiveFile(path string, key []byte) error {
 		if header != fileHeader {
 			return errSkipFile
 		}
-		decoder := gob.NewDecoder(values)
-		return errors.Join(decoder.Decode(stored), decoder.Decode(&state.source))
+		decoder, err := stored.decodeFrom(values)
+		if err != nil {
+			return err
+		}
+		return decoder.Decode(&state.source)
 	})
 	if errors.Is(err, errSkipFile) {
 		return nil

@@ -50,17 +50,19 @@ type partDecoder struct {
 	// messages holds what decoder has yet to read.
 	messages bytes.Buffer
 	decoder  *gob.Decoder
+	onField  func(name string)
 }
 
 // decodeInParts decodes the first value of a gob stream into the zero value that target points to. It takes no interface value or marshaler.
 // A gob.Decoder would buffer the whole value, and grow that buffer and each slice by copying, which takes up to three times the memory of the result.
-func decodeInParts(input io.Reader, target any) error {
+// onField, which can be nil, is called after each field of any struct outside a slice or map. The result decodes the stream's further values.
+func decodeInParts(input io.Reader, target any, onField func(name string)) (*gob.Decoder, error) {
 	stream := bufio.NewReader(input)
 	definitions, valueSize, err := readTypeDefinitions(stream)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	d := &partDecoder{gobScanner: gobScanner{input: stream, unreadCount: valueSize}, types: map[int]*gobWireType{}}
+	d := &partDecoder{gobScanner: gobScanner{input: stream, unreadCount: valueSize}, types: map[int]*gobWireType{}, onField: onField}
 	d.decoder = gob.NewDecoder(&d.messages)
 	for _, message := range definitions {
 		scanner := gobScanner{buffer: message}
@@ -72,7 +74,7 @@ func decodeInParts(input io.Reader, target any) error {
 	}
 	d.readUint() // the length
 	d.decodeValue(int(d.readUint()>>1), reflect.ValueOf(target).Elem())
-	return d.err
+	return newContinuedDecoder(definitions, stream), d.err
 }
 
 func (d *partDecoder) decodeValue(typeID int, target reflect.Value) {
@@ -87,6 +89,9 @@ func (d *partDecoder) decodeValue(typeID int, target reflect.Value) {
 				d.decodeValue(field.Id, value)
 			} else {
 				d.readValues(field.Id, 1)
+			}
+			if d.onField != nil && d.err == nil {
+				d.onField(field.Name)
 			}
 		})
 	case wireType.ArrayT != nil && kind == reflect.Array && wireType.ArrayT.Len == target.Len():

@@ -40,7 +40,7 @@ func TestDecodingInPartsAllocatesLittleMoreThanItsResult(t *testing.T) {
 	stream := bytes.NewReader(encodeGobValue(t, expected))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	require.NoError(t, decodeInParts(stream, actual))
+	require.Value(decodeInParts(stream, actual, nil))
 	runtime.ReadMemStats(&after)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Error("the decoded value differs from the encoded one")
@@ -62,7 +62,7 @@ func TestDecodingInPartsSkipsTheFieldsOfAnotherRelease(t *testing.T) {
 	}
 	later := laterVersion{map[string][]struct{ Counts [2]int }{"key": {{[2]int{-1, 500}}}}, []uint64{7}, make([]byte, 3*gobPartBytes), 9}
 	var stored storedVersion
-	require.NoError(t, decodeInParts(bytes.NewReader(encodeGobValue(t, later)), &stored))
+	require.Value(decodeInParts(bytes.NewReader(encodeGobValue(t, later)), &stored, nil))
 	if expected := (storedVersion{Numbers: []uint64{7}, NoiseGeneration: 9}); !reflect.DeepEqual(stored, expected) {
 		t.Errorf("decoded %+v, expected %+v", stored, expected)
 	}
@@ -72,11 +72,11 @@ func TestDecodingInPartsRefusesATruncatedStreamAndSurvivesADamagedValue(t *testi
 	t.Parallel()
 	stream := encodeGobValue(t, newRandomStoredVersion(5))
 	for length := len(stream) - 200; length < len(stream); length++ {
-		if decodeInParts(bytes.NewReader(stream[:length]), &storedVersion{}) == nil {
+		if _, err := decodeInParts(bytes.NewReader(stream[:length]), &storedVersion{}, nil); err == nil {
 			t.Errorf("%d of %d bytes gave no error", length, len(stream))
 		}
 		damaged := bytes.Clone(stream)
 		damaged[length] ^= 0xFA
-		_ = decodeInParts(bytes.NewReader(damaged), &storedVersion{}) // It must not panic, and can be another valid value.
+		_, _ = decodeInParts(bytes.NewReader(damaged), &storedVersion{}, nil) // It must not panic, and can be another valid value.
 	}
 }

@@ -98,6 +98,14 @@ func appendGobUint(buffer []byte, value uint64) []byte {
 	if value < 128 {
 		return append(buffer, byte(value))
 	}
-	byteCount := (bits.Len64(value) + 7) / 8
-	return append(append(buffer, byte(-byteCount)), binary.BigEndian.AppendUint64(nil, value)[8-byteCount:]...)
+	byteCount := getGobUintSize(value) - 1
+	end := len(buffer) + 1 + byteCount
+	return binary.BigEndian.AppendUint64(append(buffer, byte(-byteCount)), value<<(64-8*byteCount))[:end]
+}
+
+func getGobUintSize(value uint64) int {
+	if value < 128 {
+		return 1
+	}
+	return 1 + (bits.Len64(value)+7)/8
 }

@@ -18,7 +18,12 @@ func newDecoderAfterFirstValue(input io.Reader) (*gob.Decoder, error) {
 	if err == nil {
 		_, err = io.CopyN(io.Discard, stream, valueSize)
 	}
-	return gob.NewDecoder(io.MultiReader(bytes.NewReader(slices.Concat(definitions...)), stream)), err
+	return newContinuedDecoder(definitions, stream), err
+}
+
+// newContinuedDecoder returns a decoder for the rest of a stream that began with the given type definitions.
+func newContinuedDecoder(definitions [][]byte, rest io.Reader) *gob.Decoder {
+	return gob.NewDecoder(io.MultiReader(bytes.NewReader(slices.Concat(definitions...)), rest))
 }
 
 // readTypeDefinitions returns the messages that precede the next value of stream, and the size of that value's message.

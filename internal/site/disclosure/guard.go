@@ -28,10 +28,11 @@ type guard struct {
 	// splitter and previousSplitter are those of version and previousVersion.
 	splitter, previousSplitter *splitter
 	// previous holds the exceptions of the previous or the reverted generation, if it had the same floor.
-	previous recordBuilder
+	previous packedTable
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
-	isPruned                      bool
-	exceptions, tallies, sections recordBuilder
+	isPruned             bool
+	exceptions, sections packedBuilder
+	tallies              *tallyLog
 	// linkGuard is nil unless BuildInput.WalksLinks applies.
 	linkGuard *linkGuard
 
@@ -40,21 +41,25 @@ type guard struct {
 	matchedHash                     uint64
 	conflicts                       []conflict
 	queue                           [][]uint32
+	// queuedPatients holds the elements of queue.
+	queuedPatients []uint32
+	// keys is a buffer of prefetchHistory.
+	keys []uint64
 	// prefetchSum keeps the compiler from removing the loads of prefetchHistory.
 	prefetchSum uint64
 }
 
 // newGuard returns the guard of next, which input builds. earlier holds the releases of earlier generations.
-func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
+func newGuard(next *Version, input *BuildInput, earlier *history, tallies *tallyLog) *guard {
 	g := &guard{
-		version: next, previousVersion: input.Previous, history: earlier, splitter: next.newSplitter(),
+		version: next, previousVersion: input.Previous, history: earlier, tallies: tallies, splitter: next.newSplitter(),
 		generation: next.stored.Table.Generation, isPruned: input.IsUnsent != nil,
 	}
 	if input.Previous != nil {
 		g.previousSplitter = input.Previous.newSplitter()
 	}
 	if previous := cmp.Or(input.Reverted, input.Previous); previous != nil && previous.stored.Policy.Floor == next.stored.Policy.Floor {
-		g.previous = *previous.stored.Exceptions.newBuilder()
+		g.previous = previous.stored.exceptions
 	}
 	return g
 }
@@ -62,22 +67,12 @@ func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 // prefetchHistory loads what the decisions on matches read first. The loads of one
 // loop are independent, so the processor waits for many of them at once.
 func (g *guard) prefetchHistory(matches []match) {
+	g.keys = g.keys[:0]
 	for index := range matches {
-		m := &matches[index]
-		g.prefetchSum += g.exceptions.offsetOf.prefetchSlot(m.CourseHash) + g.history.indexOf.prefetchSlot(m.CourseHash)
-		for _, patient := range m.sketch.Prefix {
-			g.prefetchSum += uint64(len(g.history.candidates[patient][1]))
-		}
+		g.prefetchSum += g.exceptions.prefetchRecord(matches[index].CourseHash)
+		g.keys = append(g.keys, matches[index].CourseHash)
 	}
-	for index := range matches {
-		for _, patient := range matches[index].sketch.Prefix {
-			for _, list := range &g.history.candidates[patient] {
-				if len(list) > 0 {
-					g.prefetchSum += list[0].mask + list[len(list)-1].mask
-				}
-			}
-		}
-	}
+	g.history.indexesOf.prefetchKeys(g.keys)
 }
 
 // getRows returns the rows of m, which are valid until the guard decides on another match.
@@ -100,14 +95,15 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 	if record, isDecided := g.exceptions.findRecord(m.CourseHash); isDecided {
 		return record, false
 	}
-	released, omitted := g.selectRelease(m)
-	d := decision{isAbstention: released == nil, omitted: omitted}
-	if released != nil {
-		if !released.isCurrent && released.Generation < g.version.stored.SectionsGeneration {
-			g.checkPartners(released, m, omitted)
-			g.addCourseMoments(released, m, omitted)
+	released, omitted, isReleased := g.selectRelease(m)
+	d := decision{isAbstention: !isReleased, omitted: omitted}
+	if isReleased {
+		if released.Generation < g.version.stored.SectionsGeneration && !g.history.isCurrent(released.index) {
+			g.checkPartners(&released, m, omitted)
+			g.addCourseMoments(&released, m, omitted)
 		}
-		released.isCurrent, d.generation = true, released.Generation
+		g.history.markCurrent(&released)
+		d.generation = released.Generation
 		if released.CourseHash == m.CourseHash && d.generation == g.version.stored.getDefaultGeneration(m.MaxGeneration) {
 			return nil, true
 		}
@@ -121,25 +117,23 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 func (g *guard) addCourseMoments(r *release, m *match, omitted []uint32) {
 	g.subset = (&decision{generation: r.Generation, omitted: omitted}).appendReleased(g.subset[:0], g.getRows(m))
 	r.CourseMoments = newSketch(g.subset, r.Endpoint, r.Generation).CourseMoments
-	g.history.setRenumbered(g.renumberRows(&r.sketch, func() []cohort.Row { return g.subset }))
+	g.history.updateRelease(r)
+	g.history.setRenumbered(g.renumberRows(new(g.history.getSketch(r)), func() []cohort.Row { return g.subset }))
 }
 
-// selectRelease returns an existing or new release that is m without the omitted patients, or nil.
-// It reaches the floor of m: the next build finds a current release only through a profile that sends it.
-func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
+// selectRelease returns an existing or new release that is m without the omitted patients, or false.
+// omitted is valid until the next call. The release reaches the floor of m: the next build finds a current release only through a profile that sends it.
+func (g *guard) selectRelease(m *match) (released release, omitted []uint32, isReleased bool) {
 	switch previous := m.previous; {
 	case previous == nil:
 	case !previous.isAbstention:
 		// An unsent release is absent, or has been added again under the new generation.
-		kept := g.history.findRelease(previous.courseHash)
-		if kept != nil && kept.Generation == previous.generation && g.reachesFloor(kept, m) && g.canReuse(kept) {
-			return kept, previous.omitted
+		kept, isFound := g.history.findRelease(previous.courseHash)
+		if isFound && kept.Generation == previous.generation && g.reachesFloor(&kept, m) && g.canReuse(&kept) {
+			return kept, previous.omitted, true
 		}
 	case !g.isPruned: // Otherwise the release that caused the abstention may be gone.
-		return nil, nil
-	}
-	if existing := g.history.findRelease(m.CourseHash); existing != nil && g.canReuse(existing) {
-		return existing, nil
+		return release{}, nil, false
 	}
 	return g.searchRelease(m)
 }
@@ -159,7 +153,7 @@ type previousDecision struct {
 // held a corrected or removed patient has another hash and finds no exception. The exception must pass isExact.
 // It is safe for concurrent use.
 func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *previousDecision {
-	if g.previous.offsetOf.entryCount == 0 {
+	if g.previous.recordCount == 0 {
 		return nil
 	}
 	previousHash, isUnchanged := uint64(0), true
@@ -185,43 +179,45 @@ func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *pr
 	return &previousDecision{d, hashCourses(scratch.rows)}
 }
 
-// searchRelease is selectRelease for a set that is no reusable release. It tries sets of omitted patients by ascending size.
-func (g *guard) searchRelease(m *match) (*release, []uint32) {
-	g.queue = append(g.queue[:0], nil)
+// searchRelease is selectRelease without the previous decision. It tries sets of omitted patients by ascending size.
+func (g *guard) searchRelease(m *match) (release, []uint32, bool) {
+	g.queue, g.queuedPatients = append(g.queue[:0], nil), g.queuedPatients[:0]
 	for probeIndex := 0; probeIndex < len(g.queue); probeIndex++ { //nolint:intrange // The queue grows.
 		omitted, s := g.queue[probeIndex], m.sketch
 		if len(omitted) > 0 {
 			s = s.omitPatients(g.getRows(m), omitted)
 		}
-		if existing := g.history.findRelease(s.CourseHash); existing == nil {
+		if existing, isFound := g.history.findRelease(s.CourseHash); !isFound {
 			renumbered := g.findConflicts(&s, func() []cohort.Row { return g.getRemainingRows(m, omitted) })
 			if len(g.conflicts) == 0 {
 				g.history.setRenumbered(renumbered)
-				return g.history.addRelease(&s, m.Query), omitted
+				return g.history.addRelease(&s, m.Query, 0, nil), omitted, true
 			}
-		} else if g.canReuse(existing) {
-			return existing, omitted
+		} else if g.canReuse(&existing) {
+			return existing, omitted, true
 		} else {
-			g.conflicts = append(g.conflicts[:0], conflict{release: existing})
+			g.conflicts = append(g.conflicts[:0], conflict{releaseReference: existing.getReference()})
 		}
 		rows := g.getRemainingRows(m, omitted)
 		for index := range g.conflicts {
 			c := &g.conflicts[index]
-			isSameKind := c.release.Endpoint == s.Endpoint && c.release.ListID == s.ListID
-			if isSameKind && g.reachesFloor(c.release, m) && g.canReplay(rows, c) && g.canReuse(c.release) {
-				return c.release, slices.Concat(omitted, c.getExtra())
+			if c.missingCount > 0 || c.releaseKind != s.releaseKind {
+				continue
+			}
+			if other := g.history.getRelease(c.index); g.reachesFloor(&other, m) && g.canReplay(rows, &other, c.getExtra()) && g.canReuse(&other) {
+				return other, slices.Concat(omitted, c.getExtra()), true
 			}
 		}
 		g.enqueueAlternatives(probeIndex, rows, g.version.getFloor(m.Query))
 	}
-	return nil, nil
+	return release{}, nil, false
 }
 
 // findConflicts sets g.conflicts to releases that are too near to s, which is no release and summarizes the result of getRows.
 // If there are none, it returns the result of renumberRows.
 func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) *renumberedRelease {
-	areCoursesNear := func(other *release) bool { return g.areCoursesNear(getRows(), other) }
-	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other *release) bool { return s.hasNearCourses(other, areCoursesNear) })
+	areCoursesNear := func(other release) bool { return g.areCoursesNear(getRows(), &other) }
+	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other releaseReference) bool { return g.history.hasNearCourses(s, other, areCoursesNear) })
 	if len(g.conflicts) == 0 && g.linkGuard != nil {
 		g.conflicts = g.linkGuard.appendLinkedConflicts(g.conflicts, s, getRows)
 	}
@@ -233,23 +229,20 @@ func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) *renumbere
 	return renumbered
 }
 
-// canReplay reports whether the conflicting release is rows without the extra
+// canReplay reports whether other is rows without the extra
 // patients, either exactly or before fewer than minDistance patients gained courses by an import.
-func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
-	if c.missingCount > 0 {
-		return false
-	}
-	replay := decision{generation: c.release.Generation, omitted: c.getExtra()}
+func (g *guard) canReplay(rows []cohort.Row, other *release, extra []uint32) bool {
+	replay := decision{generation: other.Generation, omitted: extra}
 	g.subset = replay.appendReleased(g.subset[:0], rows)
-	if hashCourses(g.subset) != c.release.CourseHash || !g.version.isExact(&replay, rows) {
+	if hashCourses(g.subset) != other.CourseHash || !g.version.isExact(&replay, rows) {
 		return false
 	}
 	replayedCount := len(g.subset)
-	g.subset = (&decision{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows)
+	g.subset = (&decision{generation: g.generation, omitted: extra}).appendReleased(g.subset[:0], rows)
 	if len(g.subset) == replayedCount {
 		return true
 	}
-	return g.areCoursesNear(g.subset, c.release)
+	return g.areCoursesNear(g.subset, other)
 }
 
 // isExact reports whether the packet of d counts every course in matched that its patients had in its evidence
@@ -293,14 +286,19 @@ func (g *guard) areCoursesNear(rows []cohort.Row, other *release) bool {
 }
 
 func (g *guard) getMoments(r *release) moments {
-	m, isKnown := g.history.momentsOf[r.getMomentsKey()]
-	if isKnown {
-		return m
+	if r.momentsEnd == 0 {
+		r.momentsEnd = g.history.moments.addElement(new(g.computeReleaseMoments(r))) + 1
+		g.history.updateRelease(r)
 	}
+	return g.history.getMoments(r)
+}
+
+// computeReleaseMoments matches the query of r again.
+func (g *guard) computeReleaseMoments(r *release) moments {
 	version, splitter, findException, findSections := g.version, g.splitter, g.exceptions.findRecord, g.sections.findRecord
 	if r.Generation != g.generation && !r.hasCurrentQuery {
 		version, splitter = g.previousVersion, g.previousSplitter
-		findException, findSections = version.stored.Exceptions.findRecord, version.stored.Sections.findRecord
+		findException, findSections = version.stored.exceptions.findRecord, version.stored.sections.findRecord
 	}
 	if r.splitTypeEnd != 0 {
 		var layout blockLayout
@@ -314,9 +312,7 @@ func (g *guard) getMoments(r *release) moments {
 			g.released = d.appendReleased(g.released[:0], g.released)
 		}
 	}
-	m = version.computeMoments(g.released)
-	g.history.momentsOf[r.getMomentsKey()] = m
-	return m
+	return version.computeMoments(g.released)
 }
 
 // enqueueAlternatives queues ways out of the conflicts of the probed rows.
@@ -331,7 +327,8 @@ func (g *guard) enqueueAlternatives(probeIndex int, rows []cohort.Row, floor int
 		if len(patients) > spareCount {
 			return
 		}
-		next := slices.Concat(omitted, patients)
+		g.queuedPatients = append(append(g.queuedPatients, omitted...), patients...)
+		next := slices.Clip(g.queuedPatients[len(g.queuedPatients)-len(omitted)-len(patients):])
 		slices.Sort(next)
 		if !slices.ContainsFunc(g.queue, func(queued []uint32) bool { return slices.Equal(queued, next) }) {
 			position := len(g.queue)
@@ -343,7 +340,7 @@ func (g *guard) enqueueAlternatives(probeIndex int, rows []cohort.Row, floor int
 	}
 	// Equal patient sets do not conflict if the courses of enough patients differ.
 	for index := range g.conflicts {
-		if c := &g.conflicts[index]; isExploring && c.missingCount == 0 && c.extraCount > 0 {
+		if c := &g.conflicts[index]; isExploring && c.missingCount == 0 && c.extraCount > 0 && (index == 0 || c.difference != g.conflicts[index-1].difference) {
 			enqueue(c.getExtra())
 		}
 	}

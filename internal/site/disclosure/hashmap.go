@@ -18,12 +18,6 @@ type hashSlot struct {
 
 func (s *hashSlot) getHash() uint64 { return uint64(s.hashLow) | uint64(s.hashHigh)<<32 }
 
-// newHashMap returns a map that takes entryCount entries without growing. Ascending hashes
-// need that: in a smaller map they would all probe from its first slots.
-func newHashMap(entryCount int) hashMap {
-	return hashMap{slots: make([]hashSlot, entryCount*3/2+8)}
-}
-
 // scaleHash maps the hashes, in order, onto 0 up to count.
 func scaleHash(hash uint64, count int) int {
 	index, _ := bits.Mul64(hash, uint64(count))

@@ -30,19 +30,18 @@ type linkGuard struct {
 }
 
 // newLinkGuard takes the retired releases of the previous version.
-func newLinkGuard(g *guard, retired []retiredRelease) *linkGuard {
+func newLinkGuard(g *guard, readRetired retiredReader) (*linkGuard, error) {
 	generations := map[uint32]uint16{}
-	for index := range retired {
-		r := &retired[index]
+	err := readRetired(func(r *retiredRelease) {
 		if first, isListed := generations[r.PatientCount]; !isListed || r.Generation < first {
 			generations[r.PatientCount] = r.Generation
 		}
-	}
+	})
 	stored := g.version.stored
 	return &linkGuard{
 		guard: g, links: newLinkIndex(stored.Links, len(stored.Table.Pseudonyms)),
 		walkResults: map[[2]uint32]walkResult{}, firstRetiredGenerations: generations,
-	}
+	}, err
 }
 
 // linkIndex holds the links to each patient index, the latest generation first.
@@ -165,12 +164,59 @@ func (g *linkGuard) appendRenumberedConflicts(conflicts []conflict, s sketch, la
 	g.lowest = appendLowestPatients(appendLowestPatients(g.lowest[:0], g.unlinked), g.renumbered)
 	slices.SortFunc(g.lowest, comparePatientIndexes)
 	s.setPrefix(g.lowest, nil)
-	areCoursesNear := func(other *release) bool { return g.areCoursesNear(slices.Concat(g.unlinked, g.renumbered), other) }
-	for _, c := range g.history.appendConflicts(nil, &s, func(other *release) bool { return s.hasNearCourses(other, areCoursesNear) }) {
-		if int(c.release.Generation) <= lastGeneration {
-			conflicts = append(conflicts, conflict{difference{missingCount: c.getDistance()}, c.release})
+	areCoursesNear := func(other release) bool { return g.areCoursesNear(slices.Concat(g.unlinked, g.renumbered), &other) }
+	near := g.history.appendConflicts(nil, &s, func(other releaseReference) bool { return g.history.hasNearCourses(&s, other, areCoursesNear) })
+	if s.PatientCount < minDistance {
+		near = g.appendListedConflicts(near, &s)
+	}
+	for _, c := range near {
+		if int(g.history.getRelease(c.index).Generation) <= lastGeneration {
+			conflicts = append(conflicts, conflict{difference: difference{missingCount: c.getDistance()}, releaseReference: c.releaseReference})
 		}
 	}
+	return conflicts
+}
+
+// maxListedCount is the length at which a list of prefixLists is full.
+const maxListedCount = 128
+
+// prefixLists lists the releases by patient and position in sketch.Prefix. A set that the links reduce to fewer than
+// minDistance patients lacks the keys of its supersets, and the earlier guard found only those that were in such a list.
+type prefixLists [][minDistance]struct {
+	length int
+	// smallReleases holds the indexes of the releases that can be near such a set. It is nil in a full list.
+	smallReleases []uint32
+}
+
+func (l prefixLists) addRelease(s *sketch, index uint32) {
+	for position, patient := range s.Prefix {
+		if l[patient][position].length >= maxListedCount && s.hasKeys(s.PatientCount) {
+			return
+		}
+	}
+	for position, patient := range s.Prefix {
+		list := &l[patient][position]
+		if list.length++; list.length >= maxListedCount {
+			list.smallReleases = nil
+		} else if s.PatientCount <= 2*(minDistance-1) {
+			list.smallReleases = append(list.smallReleases, index)
+		}
+	}
+}
+
+// appendListedConflicts adds the releases of prefixLists that differ from s in 1 or 2 patients, and keeps the nearest first.
+func (g *linkGuard) appendListedConflicts(conflicts []conflict, s *sketch) []conflict {
+	for position, patient := range s.Prefix {
+		for _, list := range g.history.prefixLists[patient][:minDistance-position] {
+			for _, index := range list.smallReleases {
+				other := g.history.getRelease(index)
+				if d, isNear := s.comparePatients(g.history.getPatientSums(&other)); isNear && d.getDistance() > 0 {
+					conflicts = append(conflicts, conflict{difference: d, releaseReference: other.getReference()})
+				}
+			}
+		}
+	}
+	sortByDistance(conflicts)
 	return conflicts
 }
 

@@ -60,18 +60,11 @@ type matchBatch struct {
 	tallies []byte
 }
 
-// takeMatches empties b, and returns its matches in memory of their own.
-func (b *matchBatch) takeMatches() []match {
-	matches, rows, tallies := slices.Clone(b.matches), slices.Clone(b.rows), slices.Clone(b.tallies)
-	for index := range matches {
-		m := &matches[index]
-		if m.rows != nil {
-			m.rows, rows = rows[:len(m.rows)], rows[len(m.rows):]
-		}
-		m.tally, tallies = tallies[:len(m.tally)], tallies[len(m.tally):]
-	}
-	b.clearMatches()
-	return matches
+// preparedMatch is a match without rows.
+type preparedMatch struct {
+	match
+	// rowIndexes replaces them in a sixth of their memory, unless the match has over maxCopiedRowCount.
+	rowIndexes []uint32
 }
 
 func (b *matchBatch) clearMatches() {
@@ -92,6 +85,7 @@ var batchPool = sync.Pool{New: func() any {
 type matchTask struct {
 	singles []cohort.Selection
 	part    cohort.Part
+	index   int
 }
 
 // decideReleases passes every query of scopes through g in the order of priority, and adds the
@@ -106,7 +100,7 @@ func (v *Version) decideReleases(ctx context.Context, g *guard, scopes cohort.Sc
 			return
 		}
 		if offset, isKnown := tallyOffsets.getValue(m.CourseHash); isKnown {
-			g.tallies.offsetOf.setValue(m.Query.GetHash(), offset)
+			g.tallies.addEntry(m.Query.GetHash(), offset)
 			return
 		}
 		if exception, isDefault := g.decideRelease(m); !isDefault {
@@ -116,7 +110,9 @@ func (v *Version) decideReleases(ctx context.Context, g *guard, scopes cohort.Sc
 			record = t.appendRecord(record[:0])
 			m.tally = record
 		}
-		tallyOffsets.setValue(m.CourseHash, g.tallies.addRecord(m.Query.GetHash(), m.tally))
+		offset := g.tallies.addRecord(m.tally)
+		g.tallies.addEntry(m.Query.GetHash(), offset)
+		tallyOffsets.setValue(m.CourseHash, offset)
 	}
 	for scope := cohort.ScopeClasses; scope&cohort.ScopeAll != 0; scope <<= 1 {
 		if scope&scopes != 0 && ctx.Err() == nil {
@@ -128,19 +124,40 @@ func (v *Version) decideReleases(ctx context.Context, g *guard, scopes cohort.Sc
 
 // visitMatches calls decideMatch for the queries of scope, in the order of priority, until ctx is done.
 func (v *Version) visitMatches(ctx context.Context, g *guard, scope cohort.Scope, decideMatch func(*match)) {
-	tasks, prepared := v.listMatchTasks(g, scope)
-	newWorker := func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, scope, prepared).runTask }
+	var pairTasks []matchTask
+	parts := v.index.ListParts(scope)
+	for _, part := range parts {
+		pairTasks = append(pairTasks, matchTask{part: part})
+	}
+	singleTasks, prepared := v.listSingleTasks(g, scope, parts)
+	v.runMatchTasks(ctx, g, scope, singleTasks, prepared, decideMatch)
+	v.runMatchTasks(ctx, g, scope, pairTasks, &preparedMatches{}, decideMatch) // The history grows into the memory of prepared.
+}
+
+func (v *Version) runMatchTasks(ctx context.Context, g *guard, scope cohort.Scope, tasks []matchTask, prepared *preparedMatches, decideMatch func(*match)) {
+	for index := range tasks {
+		tasks[index].index = index
+	}
+	limiter := newBatchLimiter()
+	newWorker := func() func(matchTask) []*matchBatch {
+		w := v.newMatchWorker(g, scope, prepared)
+		return func(task matchTask) []*matchBatch { return w.runTask(task, limiter) }
+	}
 	for batches := range parallel.MapInOrder(tasks, newWorker) {
-		if ctx.Err() != nil {
-			return
-		}
-		for _, batch := range batches {
-			g.prefetchHistory(batch.matches)
-			for _, entry := range batch.order {
-				decideMatch(&batch.matches[entry.index])
+		decideBatches := func() bool {
+			for index := 0; index < len(batches) && ctx.Err() == nil; index++ {
+				batch := batches[index]
+				g.prefetchHistory(batch.matches)
+				for _, entry := range batch.order {
+					decideMatch(&batch.matches[entry.index])
+				}
+				batch.clearMatches()
+				batchPool.Put(batch)
 			}
-			batch.clearMatches()
-			batchPool.Put(batch)
+			return ctx.Err() == nil
+		}
+		if !limiter.consumeTask(len(batches), decideBatches) {
+			return
 		}
 	}
 }
@@ -148,18 +165,18 @@ func (v *Version) visitMatches(ctx context.Context, g *guard, scope cohort.Scope
 // preparedMatches holds matches by their CourseHash.
 type preparedMatches struct {
 	indexOf hashMap
-	matches []*match
+	matches []*preparedMatch
 }
 
-// listMatchTasks also returns the matches of the queries with at most one biomarker that are broad or have a long posting list.
+// listSingleTasks also returns the matches of the queries with at most one biomarker that are broad or have a long posting list.
 // It prepares those while their rows are in the processor's cache, because their order of priority has no locality.
-func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTask, prepared *preparedMatches) {
+func (v *Version) listSingleTasks(g *guard, scope cohort.Scope, parts []cohort.Part) (tasks []matchTask, prepared *preparedMatches) {
 	type partResult struct {
 		singles []cohort.Selection
-		matches []match
+		matches []preparedMatch
 	}
 	var singles [][]cohort.Selection
-	parts, prepared := v.index.ListParts(scope), &preparedMatches{}
+	prepared = &preparedMatches{}
 	for result := range parallel.MapInOrder(parts, func() func(cohort.Part) partResult {
 		w := v.newMatchWorker(g, scope, nil)
 		return func(part cohort.Part) partResult {
@@ -167,11 +184,11 @@ func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTas
 				for index := range selections {
 					s := &selections[index]
 					if isCostly := s.RowCount >= broadCourseCount || postingCount >= minPreparedPostingCount; isCostly && w.recent.addHash(s.CourseHash) {
-						w.addMatch(s, w.enumerator.GetRows(s))
+						w.prepareMatch(s)
 					}
 				}
 			})
-			return partResult{partSingles, w.batch.takeMatches()}
+			return partResult{partSingles, w.takePrepared()}
 		}
 	}) {
 		singles = append(singles, result.singles)
@@ -182,9 +199,6 @@ func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTas
 	}
 	for chunk := range slices.Chunk(v.index.SortSingles(singles), singlesPerTask) {
 		tasks = append(tasks, matchTask{singles: chunk})
-	}
-	for _, part := range parts {
-		tasks = append(tasks, matchTask{part: part})
 	}
 	return tasks, prepared
 }
@@ -200,6 +214,9 @@ type matchWorker struct {
 	scratch    Scratch
 	rows       []cohort.Row
 	batch      *matchBatch
+	// pending and rowIndexes hold the results of prepareMatch.
+	pending    []preparedMatch
+	rowIndexes []uint32
 	// prefetchSum keeps the compiler from removing the loads of the previous exceptions.
 	prefetchSum uint64
 }
@@ -208,7 +225,7 @@ func (v *Version) newMatchWorker(g *guard, scope cohort.Scope, prepared *prepare
 	return &matchWorker{version: v, guard: g, prepared: prepared, enumerator: v.index.NewEnumerator(scope), batch: &matchBatch{}}
 }
 
-func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
+func (w *matchWorker) runTask(task matchTask, limiter *batchLimiter) (batches []*matchBatch) {
 	// finishGroup orders the matches since its last call, and ends the batch if it has minMatchCount.
 	finishGroup := func(minMatchCount int) {
 		batch, start := w.batch, len(w.batch.order)
@@ -218,6 +235,7 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 		slices.SortFunc(batch.order[start:], func(a, b rankedMatch) int { return cmp.Compare(a.rank, b.rank) })
 		if len(batch.matches) >= minMatchCount || len(batch.rows) >= rowsPerBatch {
 			batches = append(batches, batch)
+			limiter.addBatch(task.index)
 			w.batch, _ = batchPool.Get().(*matchBatch)
 		}
 	}
@@ -243,10 +261,39 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 	return batches
 }
 
+// prepareMatch adds the match of s, which is being visited, to w.pending.
+func (w *matchWorker) prepareMatch(s *cohort.Selection) {
+	w.pending = append(w.pending, preparedMatch{match: match{Selection: *s}})
+	prepared := &w.pending[len(w.pending)-1]
+	w.batch.tallies = w.summarizeRows(&prepared.match, w.enumerator.GetRows(s), w.batch.tallies)
+	if start := len(w.rowIndexes); s.RowCount <= maxCopiedRowCount {
+		w.rowIndexes = w.enumerator.AppendRowIndexes(w.rowIndexes, s)
+		prepared.rowIndexes = w.rowIndexes[start:]
+	}
+}
+
+// takePrepared empties w.pending, and returns its matches in memory of their own.
+func (w *matchWorker) takePrepared() []preparedMatch {
+	matches, rowIndexes, tallies := slices.Clone(w.pending), slices.Clone(w.rowIndexes), slices.Clone(w.batch.tallies)
+	for index := range matches {
+		m := &matches[index]
+		m.rowIndexes, rowIndexes = rowIndexes[:len(m.rowIndexes)], rowIndexes[len(m.rowIndexes):]
+		m.tally, tallies = tallies[:len(m.tally)], tallies[len(m.tally):]
+	}
+	w.pending, w.rowIndexes = w.pending[:0], w.rowIndexes[:0]
+	w.batch.clearMatches()
+	return matches
+}
+
 func (w *matchWorker) addSingleMatch(s *cohort.Selection) {
 	if index, isPrepared := w.prepared.indexOf.getValue(s.CourseHash); isPrepared {
-		w.batch.matches = append(w.batch.matches, *w.prepared.matches[index])
-		w.batch.matches[len(w.batch.matches)-1].Query = s.Query
+		batch, prepared := w.batch, w.prepared.matches[index]
+		batch.matches = append(batch.matches, prepared.match)
+		m := &batch.matches[len(batch.matches)-1]
+		if m.Query = s.Query; len(prepared.rowIndexes) > 0 {
+			batch.rows = w.version.index.AppendRows(batch.rows, s.Query.GetEndpoint(), prepared.rowIndexes)
+			m.rows = batch.rows[len(batch.rows)-len(prepared.rowIndexes):]
+		}
 	} else {
 		w.rows = w.version.index.Match(w.rows[:0], s.Query)
 		w.addMatch(s, w.rows)
@@ -255,7 +302,7 @@ func (w *matchWorker) addSingleMatch(s *cohort.Selection) {
 
 func (w *matchWorker) addPairMatches(selections []cohort.Selection) {
 	for index := range selections {
-		w.prefetchSum += w.guard.previous.offsetOf.prefetchSlot(selections[index].CourseHash)
+		w.prefetchSum += w.guard.previous.prefetchBucket(selections[index].CourseHash)
 	}
 	for index := range selections {
 		if s := &selections[index]; w.recent.addHash(s.CourseHash) {

@@ -7,19 +7,22 @@ import "slices"
 func (g *guard) checkPartners(r *release, m *match, omitted []uint32) {
 	stored := g.version.stored
 	r.query, r.splitTypeEnd, r.hasCurrentQuery = m.Query, 0, true
+	g.history.updateRelease(r)
 	if stored.omitsPartners(r.CourseHash) {
 		return
 	}
 	isNear := false
-	comparePartners := func(other *release) bool {
+	comparePartners := func(other release) bool {
 		if other.CourseHash != r.CourseHash && !stored.omitsPartners(other.CourseHash) {
-			own, others := g.version.computeMoments(g.getRemainingRows(m, omitted)), g.getMoments(other)
+			own, others := g.version.computeMoments(g.getRemainingRows(m, omitted)), g.getMoments(&other)
 			isNear = isNear || areMomentsNear(&own.partners, &others.partners)
 		}
 		return false
 	}
-	g.conflicts = g.history.appendConflicts(g.conflicts[:0], &r.sketch, func(other *release) bool { return r.hasNearCourses(other, comparePartners) })
-	delete(g.history.momentsOf, r.getMomentsKey()) // They can lack the partners.
+	s := g.history.getSketch(r)
+	g.conflicts = g.history.appendConflicts(g.conflicts[:0], &s, func(other releaseReference) bool { return g.history.hasNearCourses(&s, other, comparePartners) })
+	r.momentsEnd = 0 // They can lack the partners.
+	g.history.updateRelease(r)
 	if isNear {
 		position, _ := slices.BinarySearch(stored.ReleasesWithoutPartners, r.CourseHash)
 		stored.ReleasesWithoutPartners = slices.Insert(slices.Clip(stored.ReleasesWithoutPartners), position, r.CourseHash)

@@ -46,8 +46,8 @@ func (h *history) setRenumbered(r *renumberedRelease) {
 	if r == nil {
 		return
 	}
-	if existing := h.renumbered.findRelease(r.sketch.CourseHash); existing == nil || existing.sketch != r.sketch {
-		h.renumbered.addRetired(&r.sketch, r.moments)
+	if existing, isFound := h.renumbered.findRelease(r.sketch.CourseHash); !isFound || h.renumbered.getSketch(&existing) != r.sketch {
+		h.renumbered.addRetired(&r.sketch, &r.moments)
 	}
 }
 
@@ -61,7 +61,7 @@ func (h *history) renumberRetired(ctx context.Context, previous *Version, firstC
 	}
 	pendingCounts, isPending := make([]int, len(numbers)), map[uint64]bool{}
 	for index := range h.releases.length {
-		if r := h.getRelease(index); h.findRelease(r.CourseHash) == r {
+		if r := h.getRelease(index); h.isLatest(&r) {
 			pendingCounts[r.Generation]++
 			isPending[r.CourseHash] = true
 		}
@@ -82,12 +82,19 @@ func (h *history) renumberRetired(ctx context.Context, previous *Version, firstC
 			continue
 		}
 		isSkipped := func(courseHash uint64, _ uint16, _ *Scratch) bool { return !isPending[courseHash] }
-		for _, r := range slices.Concat(slices.Collect(version.collectReleases(isSkipped, h.persons, false))...) {
-			if isPending[r.CourseHash] {
-				delete(isPending, r.CourseHash)
-				pendingCounts[h.findRelease(r.CourseHash).Generation]--
-				h.setRenumbered(r.renumbered)
+		recomputed := map[uint64]bool{} // The workers read isPending.
+		for releases := range version.collectReleases(isSkipped, h.persons, false) {
+			for _, r := range releases {
+				if !recomputed[r.CourseHash] {
+					recomputed[r.CourseHash] = true
+					retired, _ := h.findRelease(r.CourseHash)
+					pendingCounts[retired.Generation]--
+					h.setRenumbered(r.renumbered)
+				}
 			}
+		}
+		for courseHash := range recomputed {
+			delete(isPending, courseHash)
 		}
 	}
 	return isComplete, nil
@@ -101,28 +108,36 @@ func (h *history) listPersonConflicts(s *sketch, renumbered *renumberedRelease) 
 		probe = &renumbered.sketch
 	}
 	if probe.PatientCount < minDistance { // The set is near to the empty one.
-		return append(conflicts, conflict{difference{missingCount: int(probe.PatientCount)}, &release{}})
+		return append(conflicts, conflict{difference: difference{missingCount: int(probe.PatientCount)}})
 	}
 	// Equal persons under other ids can differ by one true patient, because the links include undone merges.
-	isNearWithSamePersons := func(other *release) bool {
-		d, isNear := s.comparePatients(&h.findRelease(other.CourseHash).sketch)
+	isNearWithSamePersons := func(other releaseReference) bool {
+		original, _ := h.findRelease(h.renumbered.getRelease(other.index).CourseHash)
+		d, isNear := s.comparePatients(h.getPatientSums(&original))
 		if renumbered == nil || !isNear || d.getDistance() > 0 {
 			return true
 		}
-		return probe.hasNearCourses(other, func(other *release) bool {
-			return renumbered.moments.isNear(new(h.renumbered.momentsOf[other.getMomentsKey()]))
-		})
+		return h.renumbered.hasNearCourses(probe, other, func(other release) bool { return renumbered.moments.isNear(new(h.renumbered.getMoments(&other))) })
 	}
-	candidates := h.renumbered.appendConflicts(nil, probe, isNearWithSamePersons)
-	if renumbered != nil {
-		candidates = h.appendConflicts(candidates, probe, func(*release) bool { return true })
-	}
-	for _, c := range candidates {
-		original := h.findRelease(c.release.CourseHash)
-		if isByPerson := c.release == cmp.Or(h.renumbered.findRelease(original.CourseHash), original); isByPerson && original.CourseHash != s.CourseHash {
-			conflicts = append(conflicts, conflict{difference{missingCount: c.getDistance()}, original})
+	// addConflicts keeps the candidates of source that stand for their courses by person.
+	addConflicts := func(source *history, isNearWithSamePatients func(releaseReference) bool) {
+		for _, c := range source.appendConflicts(nil, probe, isNearWithSamePatients) {
+			courseHash := source.getRelease(c.index).CourseHash
+			original, _ := h.findRelease(courseHash)
+			byPerson, isRenumbered := h.renumbered.findRelease(courseHash)
+			if !isRenumbered {
+				byPerson = original
+			}
+			if isRenumbered == (source == h.renumbered) && byPerson.index == c.index && courseHash != s.CourseHash {
+				conflicts = append(conflicts, conflict{difference: difference{missingCount: c.getDistance()}, releaseReference: original.getReference()})
+			}
 		}
 	}
+	addConflicts(h.renumbered, isNearWithSamePersons)
+	if renumbered != nil {
+		addConflicts(h, func(releaseReference) bool { return true })
+	}
+	sortByDistance(conflicts)
 	return conflicts
 }
 
@@ -130,14 +145,14 @@ func (h *history) listPersonConflicts(s *sketch, renumbered *renumberedRelease) 
 // The guard does not know which of the two was sent, so it sends neither.
 func (g *guard) canReuse(r *release) bool {
 	h := g.history
-	if h.persons == nil || r.isCurrent || r.Generation == g.generation {
+	if h.persons == nil || h.isCurrent(r.index) || r.Generation == g.generation {
 		return true
 	}
 	var renumbered *renumberedRelease
-	if byPerson := h.renumbered.findRelease(r.CourseHash); byPerson != nil {
-		renumbered = &renumberedRelease{byPerson.sketch, h.renumbered.momentsOf[byPerson.getMomentsKey()]}
+	if byPerson, isFound := h.renumbered.findRelease(r.CourseHash); isFound {
+		renumbered = &renumberedRelease{h.renumbered.getSketch(&byPerson), h.renumbered.getMoments(&byPerson)}
 	}
-	return len(h.listPersonConflicts(&r.sketch, renumbered)) == 0
+	return len(h.listPersonConflicts(new(h.getSketch(r)), renumbered)) == 0
 }
 
 // renumberRows is renumberRelease for the version being built. It calls getRows only if the site has links.

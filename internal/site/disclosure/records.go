@@ -2,7 +2,6 @@ package disclosure
 
 import (
 	"encoding/binary"
-	"slices"
 )
 
 // recordTable is an immutable, pointer-free map from a uniform 64-bit hash to a
@@ -20,6 +19,22 @@ func (t *recordTable) findRecord(hash uint64) ([]byte, bool) {
 		return getRecord(t.Records, t.Offsets[position]), true
 	}
 	return nil, false
+}
+
+// listRecords yields the records by ascending hash.
+func (t *recordTable) listRecords(yield func(hash uint64, record []byte) bool) {
+	for index, hash := range t.Hashes {
+		if !yield(hash, getRecord(t.Records, t.Offsets[index])) {
+			return
+		}
+	}
+}
+
+// moveToPacked empties t.
+func (t *recordTable) moveToPacked() packedTable {
+	packed := packRecords(t.listRecords, len(t.Hashes), len(t.Records))
+	*t = recordTable{}
+	return packed
 }
 
 // estimatePosition makes two steps of interpolation search, which end within a few entries of hash. t must not be empty.
@@ -61,15 +76,6 @@ func cutUvarint(record *[]byte) uint64 {
 type recordBuilder struct {
 	offsetOf hashMap
 	records  []byte
-}
-
-// newBuilder returns the content of t in a form whose lookups take one cache miss, and can be prefetched.
-func (t *recordTable) newBuilder() *recordBuilder {
-	b := &recordBuilder{offsetOf: newHashMap(len(t.Hashes)), records: slices.Clip(t.Records)}
-	for index, hash := range t.Hashes {
-		b.offsetOf.setValue(hash, t.Offsets[index])
-	}
-	return b
 }
 
 func (b *recordBuilder) findRecord(hash uint64) ([]byte, bool) {

@@ -49,14 +49,15 @@ func (r *releaseCursor) countPatients() int {
 type releaseVisitor[T any] func(results []T, r *releaseCursor, patientCount int) []T
 
 // collectFromReleases passes the release of every group of profiles in scope that has one to a visitor, and
-// yields what the visitors appended. newVisitor is called serially, once per goroutine. exceptions holds those of v.
-func collectFromReleases[T any](v *Version, exceptions *recordBuilder, scope cohort.Scope, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
+// yields what the visitors appended. newVisitor is called serially, once per goroutine.
+func collectFromReleases[T any](v *Version, scope cohort.Scope, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
+	exceptions := &v.stored.exceptions
 	return parallel.MapInOrder(v.index.ListParts(scope), func() func(cohort.Part) []T {
 		r, visit := &releaseCursor{enumerator: v.index.NewEnumerator(scope)}, newVisitor()
 		return func(part cohort.Part) (results []T) {
 			r.enumerator.VisitProfiles(part, &r.group, func(selections []cohort.Selection) {
 				for index := range selections {
-					r.prefetchSum += exceptions.offsetOf.prefetchSlot(selections[index].CourseHash)
+					r.prefetchSum += exceptions.prefetchBucket(selections[index].CourseHash)
 				}
 				for index := range selections {
 					r.matched = &selections[index]

@@ -106,7 +106,7 @@ func (p *sectionProposal) getLayout() *blockLayout {
 func (g *guard) decideSections(scope cohort.Scope, previous *Version) {
 	v := g.version
 	var layouts recordBuilder // keyed by sectionProposal.splitKey
-	for proposals := range collectFromReleases(v, &g.exceptions, scope&(cohort.ScopeClasses|cohort.ScopeRegimens), func() releaseVisitor[sectionProposal] {
+	for proposals := range collectFromReleases(v, scope&(cohort.ScopeClasses|cohort.ScopeRegimens), func() releaseVisitor[sectionProposal] {
 		return (&sectionWorker{splitter: v.newSplitter(), keeper: newExclusionKeeper(v, previous)}).appendProposals
 	}) {
 		for index := range proposals {
@@ -166,7 +166,11 @@ func (g *guard) resolveConflicts(proposal *sectionProposal) {
 func (g *guard) mergeBlock(proposal *sectionProposal, index int) {
 	block := &proposal.blocks[index]
 	if block.sketch == nil {
-		block.sketch = &g.history.findRelease(block.courseHash).sketch
+		child, isFound := g.history.findRelease(block.courseHash)
+		if !isFound {
+			panic("the guard's history lacks the release of a block's child type")
+		}
+		block.sketch = new(g.history.getSketch(&child))
 	}
 	proposal.remainder.addDisjoint(block.sketch)
 	proposal.blocks = slices.Delete(proposal.blocks, index, index+1)
@@ -200,8 +204,8 @@ func (g *guard) canReleasePart(proposal *sectionProposal, s *sketch) bool {
 	if int(s.PatientCount) < g.version.getFloor(proposal.query) {
 		return false
 	}
-	if existing := g.history.findRelease(s.CourseHash); existing != nil {
-		return g.canReuse(existing)
+	if existing, isFound := g.history.findRelease(s.CourseHash); isFound {
+		return g.canReuse(&existing)
 	}
 	g.findConflicts(s, g.newPartRowsReader(proposal, s))
 	return len(g.conflicts) == 0
@@ -217,13 +221,12 @@ func (g *guard) newPartRowsReader(proposal *sectionProposal, s *sketch) func() [
 // releaseBlocks adds the blocks and the remainder of proposal to the history and to layout.
 func (g *guard) releaseBlocks(proposal *sectionProposal, layout *blockLayout) {
 	releasePart := func(s *sketch) (generation uint16) {
-		released := g.history.findRelease(s.CourseHash)
-		if released == nil {
+		released, isFound := g.history.findRelease(s.CourseHash)
+		if !isFound {
 			g.history.setRenumbered(g.renumberRows(s, g.newPartRowsReader(proposal, s)))
-			released = g.history.addRelease(s, proposal.query)
-			released.splitTypeEnd = proposal.cancerType + 1
+			released = g.history.addRelease(s, proposal.query, proposal.cancerType+1, nil)
 		}
-		released.isCurrent = true
+		g.history.markCurrent(&released)
 		return released.Generation
 	}
 	if proposal.remainder.PatientCount > 0 {
@@ -269,7 +272,7 @@ func (s *splitter) visitOwnReleases(r *releaseCursor, isSkipped func(courseHash 
 		if !v.mayHaveBlocks(parent, int(r.matched.PatientCount)) {
 			continue
 		}
-		record, _ := v.stored.Sections.findRecord(hashSectionKey(r.matched.Query, cancerType))
+		record, _ := v.stored.sections.findRecord(hashSectionKey(r.matched.Query, cancerType))
 		parseSections(record, &s.layout)
 		var releases [][]cohort.Row
 		for courseHash, generation := range s.layout.listOwnReleases() {

@@ -82,7 +82,7 @@ func (v *Version) addSections(packet *evidence.Packet, l *lookup, scratch *Scrat
 
 // addExclusions also sets layout. A refined profile has the exclusions of its parent, which disclose nothing further.
 func (v *Version) addExclusions(packet *evidence.Packet, query cohort.Query, cancerType uint16, layout *blockLayout) {
-	record, _ := v.stored.Sections.findRecord(hashSectionKey(query.WithoutRefinement(), cancerType))
+	record, _ := v.stored.sections.findRecord(hashSectionKey(query.WithoutRefinement(), cancerType))
 	exclusions := parseSections(record, layout)
 	packet.Excluded, packet.MostlyAltered = exclusions.Excluded, exclusions.MostlyAltered
 }

@@ -18,47 +18,47 @@ const minDistance = 3
 type sketch struct {
 	// CourseHash is the value of hashCourses.
 	CourseHash uint64
-	// Mask is the XOR of the patients' masks.
-	Mask uint64
-	// IndexSquareSum and IndexSum are sums over the patient indexes, with wraparound.
-	IndexSquareSum uint64
-	IndexSum       uint32
-	PatientCount   uint32
-	// Prefix holds the lowest patient indexes, and then 0 if there are too few.
-	Prefix [minDistance]uint32
-	// NextPatients follows Prefix, with 0 where there is none. ClassHashes holds a hash of the patients in each of minDistance
-	// disjoint classes. Both serve only overflowIndex, and are zero in a retired release of format 3.
-	NextPatients [minDistance - 1]uint32
-	ClassHashes  [minDistance]uint32
+	patientSums
+	patientKeys
 	// CourseMoments is like moments.results, for the line and outcome of each distinct course, whatever therapies
 	// it counts for. It compares releases of different levels or lists, and is zero before evidence format 5.
 	CourseMoments [5]uint32
 	// Generation is the one that first made the set releasable.
 	Generation uint16
+	releaseKind
+}
+
+// patientSums holds what comparePatients needs.
+type patientSums struct {
+	// Mask is the XOR of the patients' masks.
+	Mask uint64
+	indexSums
+}
+
+type indexSums struct {
+	// IndexSquareSum and IndexSum are sums over the patient indexes, with wraparound.
+	IndexSquareSum uint64
+	IndexSum       uint32
+	PatientCount   uint32
+}
+
+// patientKeys holds the inputs of the keys of patientSetIndex.
+type patientKeys struct {
+	// Prefix holds the lowest patient indexes, and then 0 if there are too few.
+	Prefix [minDistance]uint32
+	// NextPatients follows Prefix, with 0 where there is none. ClassHashes holds a hash of the patients
+	// in each of minDistance disjoint classes. Both are zero in a retired release of format 3.
+	NextPatients [minDistance - 1]uint32
+	ClassHashes  [minDistance]uint32
+}
+
+// releaseKind says which outcomes and therapies a set of courses counts.
+type releaseKind struct {
 	// Endpoint is the index of the endpoint whose outcomes the set holds.
 	Endpoint uint8
 	// ListID is that of the rows.
 	ListID uint8
 }
-
-// hasNearCourses reports whether 1 or 2 patients have other courses in s than in other, which has the same patients. Packets of two endpoints
-// count different outcomes, so their difference isolates none. areCoursesNear compares therapies too, so it applies only within one list.
-// Two lists that group the same courses differently reveal no more than one list with a row for every set of drugs.
-func (s *sketch) hasNearCourses(other *release, areCoursesNear func(*release) bool) bool {
-	if s.Endpoint != other.Endpoint {
-		return false
-	}
-	if s.ListID == 0 && other.ListID == 0 {
-		return areCoursesNear(other)
-	}
-	if other.CourseMoments == [5]uint32{} || areMomentsNear(&s.CourseMoments, &other.CourseMoments) {
-		return true
-	}
-	return s.ListID == other.ListID && areCoursesNear(other)
-}
-
-// getMomentsKey also tells a release from its renumberedRelease.
-func (s *sketch) getMomentsKey() uint64 { return s.CourseHash + s.Mask + s.IndexSquareSum }
 
 func hashPatient(patient uint32) uint64 { return cohort.MixBits(uint64(patient)) }
 
@@ -84,7 +84,7 @@ func hashCourses(rows []cohort.Row) uint64 {
 
 // newSketch summarizes rows, which are sorted by patient.
 func newSketch(rows []cohort.Row, endpoint uint8, generation uint16) sketch {
-	s := sketch{Generation: generation, Endpoint: endpoint}
+	s := sketch{Generation: generation, releaseKind: releaseKind{Endpoint: endpoint}}
 	if len(rows) > 0 {
 		s.ListID = rows[0].GetListID()
 	}
@@ -198,10 +198,23 @@ func (d *difference) getExtra() []uint32 { return d.patients[:d.extraCount] }
 
 func (d *difference) getDistance() int { return d.extraCount + d.missingCount }
 
+// rankDifference orders the sets that differ from s by d: by distance, then by the position of the
+// first common patient in s, and then by that in the other set. The guard's decisions depend on this order.
+func (s *sketch) rankDifference(d *difference) int {
+	position, otherPosition := 0, 0
+	for position < minDistance-1 && slices.Contains(d.getExtra(), s.Prefix[position]) {
+		position++
+	}
+	for _, missing := range d.patients[d.extraCount:d.getDistance()] {
+		otherPosition += int(countIf(missing < s.Prefix[position]))
+	}
+	return (d.getDistance()*minDistance+position)*minDistance + otherPosition
+}
+
 // comparePatients returns the difference between the patient sets of s and other,
 // or false if it has at least minDistance patients. It solves the two sums for the
 // patients that the counts imply, and checks the solution against the masks.
-func (s *sketch) comparePatients(other *sketch) (difference, bool) {
+func (s *patientSums) comparePatients(other patientSums) (difference, bool) {
 	countDelta := int(s.PatientCount) - int(other.PatientCount)
 	sum, squareSum := int64(int32(s.IndexSum-other.IndexSum)), int64(s.IndexSquareSum-other.IndexSquareSum)
 	if countDelta < 0 {

@@ -41,7 +41,7 @@ func TestSketchComparisonsEqualSetComparisons(t *testing.T) {
 			changed[patient] = 2
 		}
 		a, b := newSketch(listRows(first), 0, 0), newSketch(listRows(second), 0, 0)
-		d, isNear := a.comparePatients(&b)
+		d, isNear := a.comparePatients(b.patientSums)
 		if isNear != (distance < minDistance) {
 			t.Fatalf("distance %d: isNear = %v", distance, isNear)
 		}

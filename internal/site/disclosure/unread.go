@@ -22,7 +22,7 @@ type UnreadTerms struct {
 
 // ListUnreadTerms returns the terms that were imported under another definition and that the vocabulary of definition cannot read.
 func (v *Version) ListUnreadTerms(definition *definition.Definition) (terms UnreadTerms, _ error) {
-	state, err := v.loadBuildState(false)
+	state, err := v.loadBuildState()
 	if err != nil || state.source == nil || state.source.DefinitionDigest == definition.Digest() {
 		return terms, err
 	}

@@ -51,8 +51,7 @@ type Version struct {
 	abstentionReasons [profile.EndpointCount]evidence.Reason
 	fileIdentity      FileIdentity
 	// loadBuildState reads from the file of an opened Version, because serving does not need its result.
-	// Without needsHistory it can omit the retired releases, which outgrow the rest of the file within a year.
-	loadBuildState func(needsHistory bool) (buildState, error)
+	loadBuildState func() (buildState, error)
 }
 
 func newVersion(stored *storedVersion, key []byte) (*Version, error) {
@@ -114,7 +113,7 @@ func (v *Version) Changes() cohort.Changes { return v.stored.Changes }
 // their import and without ids. The yielded slice is reused. For a version of format 2, definition
 // supplies the therapy names, and the findings are those that cohort.Table.RecoverSource describes.
 func (v *Version) ListPatients(definition *definition.Definition) (iter.Seq2[uint64, []cohort.Course], error) {
-	state, err := v.loadBuildState(false)
+	state, err := v.loadBuildState()
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 
 // removeGuard returns version without its exceptions and precomputed tallies.
 func removeGuard(version *Version) *Version {
-	version.stored.Exceptions, version.stored.Tallies, version.stored.Sections = recordTable{}, recordTable{}, recordTable{}
+	version.stored.exceptions, version.stored.Tallies, version.stored.sections = packedTable{}, recordTable{}, packedTable{}
 	return version
 }
 

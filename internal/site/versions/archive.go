@@ -21,6 +21,7 @@ func (v *Store) archiveSuperseded(ctx context.Context) error {
 	if err := errors.Join(headErr, settingsErr); err != nil || !head.IsDescendantOf(current.Published) {
 		return err
 	}
+	defer lowerGCPercent()()
 	var limit uint64
 	for _, record := range head.Imports {
 		if record.EvidenceVersion <= current.Published.Number {

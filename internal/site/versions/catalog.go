@@ -32,6 +32,7 @@ var catalogTask = NewTask("build the catalog", func(_ context.Context, v *Store,
 	if err != nil {
 		return catalogResult{}, err
 	}
+	version.DropTallies()
 	bounds, sketches, err := v.BuildCatalog(version, input.CatalogKey)
 	if err != nil {
 		return catalogResult{}, err

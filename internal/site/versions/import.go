@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -146,6 +147,9 @@ func attemptImport(ctx context.Context, cfg *config.Site, configured *definition
 		return report, err
 	}
 	options.OnStage("publishing")
+	if report.PatientCount >= minLargePatientCount {
+		debug.FreeOSMemory() // The site may load the version next.
+	}
 	err = publishImport(ctx, cfg, report, options.RegisterBounds)
 	if archiveErr := versions.archiveSuperseded(ctx); archiveErr != nil {
 		report.Notes = append(report.Notes, importer.Remark{Location: "earlier evidence versions", Reason: "the next import retries to shrink them: " + archiveErr.Error()})
@@ -218,6 +222,9 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	if err != nil {
 		return nil, err
 	}
+	if previous != nil {
+		previous.DropTallies()
+	}
 	if !head.IsDescendantOf(current.Imported) { // That version has sent no packet, so this import replaces it without a loss.
 		head.Lineage = append(head.Lineage, current.Imported)
 	}
@@ -286,9 +293,11 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()
+	lastChangeNumber := version.GetLastChangeNumber()
 	commit := importCommit{versions, snapshot, head, current.ComputeRules(versions.cfg), func() { options.OnStage("writing the version") }}
 	if sent != nil {
-		if err = commit.storePruned(ctx, version, sent); errors.Is(err, errHoldRefused) {
+		err = commit.storePruned(ctx, version, sent)
+		if version = nil; errors.Is(err, errHoldRefused) { // Without a later use, its memory is free while the site preloads the file.
 			sent = nil
 			version, err = runGuard(ctx, draft, nil, options.OnGuardRun)
 		}
@@ -299,7 +308,7 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	if err != nil {
 		return nil, err
 	}
-	report.IsStored, report.lastChangeNumber = true, version.GetLastChangeNumber()
+	report.IsStored, report.lastChangeNumber = true, lastChangeNumber
 	return report, nil
 }
 

@@ -67,7 +67,7 @@ func (c *importCommit) storePruned(ctx context.Context, pruned *disclosure.Versi
 	if err != nil {
 		return err
 	}
-	stagedPath, path := c.versions.getStagedPath(staged), c.versions.getPath(pruned.Number())
+	stagedPath, path := c.versions.getStagedPath(staged), c.versions.getPath(staged.Name.Number)
 	defer os.Remove(stagedPath)
 	written, err := os.Stat(stagedPath)
 	if err == nil {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +26,10 @@ type Task[Input, Result any] struct {
 	name    string
 	execute func(context.Context, *Store, Input) (Result, error)
 }
+
+// taskTimeoutPerMiB is about six times what a rebuild takes for each MiB of evidence. A worker
+// that replaced a working process would double the time, and take the same memory beside it.
+const taskTimeoutPerMiB = 3 * time.Second
 
 // encodedTasks maps the name of each Task to its function on an encoded input.
 var encodedTasks = map[string]func(context.Context, *Store, []byte) (any, error){}
@@ -77,9 +83,14 @@ func (e taskError) Unwrap() error { return e.cause }
 
 // Run returns the result of the task on store. It wraps ErrWorkerFailed if the process that ran it gave none.
 func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input) (result Result, err error) {
-	if store.workers == nil || store.hasSmallEvidence() {
+	if store.workers == nil {
 		return t.execute(ctx, store, input)
 	}
+	fileBytes, isKnown := store.findLargestFileSize()
+	if isKnown && fileBytes < store.workers.minFileBytes {
+		return t.execute(ctx, store, input)
+	}
+	ctx = control.WithMinTaskTimeout(ctx, time.Duration(fileBytes>>20)*taskTimeoutPerMiB)
 	request := wire.Marshal(taskRequest{
 		t.name, wire.Marshal(input), config.GetNetworkVersion(), store.workers.ownDefinition,
 		store.definitionKey, store.encodedDefinition, store.getDefinitionDigest(),
@@ -115,18 +126,21 @@ func decodeResponse(output []byte, err error) (response taskResponse, _ error) {
 	return response, err
 }
 
-// hasSmallEvidence reports whether no evidence file is worth the start of a process.
-func (v *Store) hasSmallEvidence() bool {
+// findLargestFileSize returns the size of the largest evidence file, or -1 if there is none.
+func (v *Store) findLargestFileSize() (fileBytes int64, isKnown bool) {
 	head, err := v.ReadHead()
 	// An import writes the file of the next version before the head names it.
 	numbers := []uint64{head.getNextNumber()}
 	for _, name := range head.Lineage {
 		numbers = append(numbers, name.Number)
 	}
-	return err == nil && !slices.ContainsFunc(numbers, func(number uint64) bool {
-		info, err := os.Stat(v.getPath(number))
-		return err == nil && info.Size() >= v.workers.minFileBytes
-	})
+	fileBytes = -1
+	for _, number := range numbers {
+		if info, err := os.Stat(v.getPath(number)); err == nil {
+			fileBytes = max(fileBytes, info.Size())
+		}
+	}
+	return fileBytes, err == nil
 }
 
 // OfferProcess returns a context whose commands let the site run its tasks in this process.
@@ -155,6 +169,7 @@ func (v *Store) executeTask(ctx context.Context, encodedRequest []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
+	defer debug.FreeOSMemory() // The site may load the task's version next, while this process waits.
 	defer lowerGCPercent()()
 	result, err := execute(ctx, v.WithDefinition(definition), request.Input)
 	response := taskResponse{Result: wire.Marshal(result), ErrorIndex: slices.IndexFunc(taskErrors, func(target error) bool { return errors.Is(err, target) })}

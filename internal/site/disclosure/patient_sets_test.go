@@ -10,7 +10,7 @@ import (
 
 func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 	const patientCount, releaseCount = 40, 12_000
-	random, h := rand.New(rand.NewPCG(1, 2)), newHistory(patientCount, nil)
+	random, h := rand.New(rand.NewPCG(1, 2)), newHistory(patientCount, nil, pagingOptions{t.TempDir(), 1 << 16})
 	newMaskSketch := func(patientMask uint64) sketch {
 		var rows []cohort.Row
 		for ; patientMask != 0; patientMask &= patientMask - 1 {
@@ -28,16 +28,10 @@ func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 		if len(patientMasks)%200 == 0 {
 			s.ClassHashes = [minDistance]uint32{} // as in format 3
 		}
-		h.addRelease(&s, cohort.Query{})
+		h.addRelease(&s, cohort.Query{}, 0, nil)
 		patientMasks = append(patientMasks, patientMask)
 	}
-	for _, lists := range h.candidates {
-		for _, list := range lists {
-			if len(list) >= maxCandidateCount {
-				t.Fatalf("a list has %d candidates, expected fewer than %d", len(list), maxCandidateCount)
-			}
-		}
-	}
+	candidateCount := 0
 	for _, patientMask := range patientMasks[:3000] {
 		for range 1 + random.IntN(2) {
 			patientMask ^= 1 << random.IntN(patientCount)
@@ -45,14 +39,21 @@ func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 		if bits.OnesCount64(patientMask) < minDistance {
 			continue
 		}
-		s, isFound := newMaskSketch(patientMask), map[*release]bool{}
-		for _, c := range h.appendConflicts(nil, &s, func(*release) bool { return true }) {
-			isFound[c.release] = true
+		s, isFound := newMaskSketch(patientMask), map[uint32]bool{}
+		for _, c := range h.appendConflicts(nil, &s, func(releaseReference) bool { return true }) {
+			isFound[c.index] = true
+		}
+		for _, key := range h.patientSets.keys {
+			candidateCount += len(h.patientSets.indexesOf.appendValues(nil, key))
 		}
 		for index, other := range patientMasks {
-			if bits.OnesCount64(patientMask^other) < minDistance && !isFound[h.getRelease(uint32(index))] {
+			if bits.OnesCount64(patientMask^other) < minDistance && !isFound[uint32(index)] {
 				t.Fatalf("the patients %b have no conflict with %b", patientMask, other)
 			}
 		}
+	}
+	// The earlier lists by patient had up to 6 times 127 candidates, beside those that they had overflowed.
+	if mean := candidateCount / 3000; mean > 6*127 {
+		t.Errorf("a search reads %d candidates on average, expected at most %d", mean, 6*127)
 	}
 }
