@@ -1,14 +1,18 @@
 package site
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
+	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -21,7 +25,8 @@ func (n *testNetwork) importAtStoppedSite(s *testSite, cases string) *versions.I
 
 func (n *testNetwork) tryImportWithBounds(s *testSite, cases string) (*versions.ImportReport, error) {
 	return n.tryImport(cases, versions.ImportOptions{
-		RegisterBounds: func(ctx context.Context) error { return RegisterStoredBounds(ctx, n.cfg, s.runtime) },
+		RegisterBounds:     func(ctx context.Context) error { return RegisterStoredBounds(ctx, n.cfg, s.runtime) },
+		ReadStoredSettings: func(ctx context.Context) (control.Settings, error) { return ReadStoredSettings(ctx, n.cfg, s.runtime) },
 	})
 }
 
@@ -150,4 +155,56 @@ func TestBoundExcessCoversPatientsOfAnUnlistedTherapy(t *testing.T) {
 	}
 	n.importAtStoppedSite(s, cases)
 	require.Equal(t, n.readRegistration().BoundExcess, 32)
+}
+
+func TestImportOnADiskFromBeforeTheFirstStartRaisesItsBounds(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	backup := n.writeBackup()
+	s := n.startSite()
+	s.stop()
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backup))
+	n.importAtStoppedSite(s, formatCases(5, 30))
+	require.Equal(t, n.readRegistration().BoundExcess, 32)
+}
+
+// The added patients fit the rounded coarse bound, and are in no packet under the active definition.
+func TestBoundExcessCoversTheTableOfAProposedDefinition(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.cfg.CredentialsDir = t.TempDir()
+	require.NoError(t, pki.WriteSharedKey(filepath.Join(n.cfg.CredentialsDir, pki.CatalogKeyFileName), bytes.Repeat([]byte{1}, pki.SharedKeySize)))
+	n.importCases(formatCases(130))
+	s := n.startSite()
+	n.proposeTherapies("platinum\nanthracycline\n")
+	s.stop()
+	cases := formatCases(130)
+	for index := range 10 {
+		cases += fmt.Sprintf("added-%d,LUAD,III,1,anthracycline,PR,TP53:R100H\n", index)
+	}
+	n.importAtStoppedSite(s, cases)
+	if excess := n.readRegistration().BoundExcess; excess < 10 {
+		t.Errorf("the bound excess is %d, expected at least the 10 added patients", excess)
+	}
+}
+
+func TestBoundExcessIgnoresAnotherFileWithTheRegisteredNumber(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	s := n.startSite()
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	s.stop()
+	n.restoreSnapshot("")
+	n.importCases(formatCases(5, 30))
+	n.launchSite(n.cfg, nil).getBudget()
+	require.WaitUntil(t, testTimeout, "data_dir has the store's settings", func() bool {
+		return require.Value(control.ReadLocalSettings(n.cfg)).Published.Number > 0
+	})
+	require.Value(n.tryImport(formatCases(5, 30), versions.ImportOptions{DiscardGuardHistory: true}))
+	if excess := n.readRegistration().BoundExcess; excess < 30 {
+		t.Errorf("the bound excess is %d, expected at least the 30 added patients", excess)
+	}
 }

@@ -32,8 +32,14 @@ func (v *Store) RunBoundExcessTask(ctx context.Context, loaded *Loaded, register
 }
 
 // ComputeBoundExcess returns the wire.Registration.BoundExcess of loaded over the catalogs of registered, rounded
-// up as the coarse catalog's counts are. catalogKey may be nil.
+// up as the coarse catalog's counts are. It is the whole patient count where the two cannot be compared. catalogKey may be nil.
 func (v *Store) ComputeBoundExcess(loaded *Loaded, registered *wire.Registration, catalogKey []byte) int32 {
+	head, err := v.ReadHead()
+	// A new import after a loss of the head can have taken the number of the registered version.
+	isFileInDoubt := slices.ContainsFunc(head.Imports, func(r ImportRecord) bool { return r.FollowsLoss && r.EvidenceVersion > registered.EvidenceVersion })
+	if err != nil || isFileInDoubt || head.GetLastImport().Number > registered.EvidenceVersion && hasTableOfOtherDefinition(registered, loaded) {
+		return evidence.RoundUpToBound(max(loaded.PatientCount(), evidence.MinPatientCount))
+	}
 	excess := 0
 	for _, version := range [...]*disclosure.Version{loaded.Version, loaded.Paired} {
 		if version != nil {
@@ -45,6 +51,17 @@ func (v *Store) ComputeBoundExcess(loaded *Loaded, registered *wire.Registration
 		return 0
 	}
 	return evidence.RoundUpToBound(max(excess, evidence.MinPatientCount))
+}
+
+// hasTableOfOtherDefinition reports whether registered has a keyed table for a definition under which the packets of loaded are unknown.
+// Coordinators use that table if the network switches or reverts to its definition while the site is stopped.
+func hasTableOfOtherDefinition(registered *wire.Registration, loaded *Loaded) bool {
+	return slices.ContainsFunc(registered.ListCatalogs(), func(catalog wire.CatalogDescription) bool {
+		hasDefinition := func(version *disclosure.Version) bool {
+			return version != nil && wire.NewDefinitionID(version.DefinitionDigest()) == catalog.Definition
+		}
+		return catalog.CatalogKeyID != 0 && !hasDefinition(loaded.Version) && !hasDefinition(loaded.Paired)
+	})
 }
 
 // rebuildBounds returns bounds that are no higher than those which coordinators take from registered

@@ -40,22 +40,23 @@ func (h *Head) CheckImported(current *control.Settings) error {
 
 // checkImportParent keeps an import from taking the number of a published rebuild, which the site could then not repeat.
 // An import must work without the store, so it passes if readStored fails, except after a restore. openPrevious handles a lost head.
-func (v *Store) checkImportParent(ctx context.Context, local control.Settings, readStored SettingsReader) error {
+// hasPublished says that the store names a published version, which an old local may lack.
+func (v *Store) checkImportParent(ctx context.Context, local control.Settings, readStored SettingsReader) (hasPublished bool, _ error) {
 	head, err := v.ReadHead()
 	if durable.IsSystemError(err) {
-		return err
+		return false, err
 	} else if head.GetName().Number == 0 || readStored == nil {
-		return nil
+		return false, nil
 	}
 	stored, storeErr := readStored(ctx)
 	if storeErr == nil {
-		return head.CheckStoredSettings(stored, local)
+		return stored.Published.Number > 0, head.CheckStoredSettings(stored, local)
 	}
 	isRestored, err := durable.FileExists(filepath.Join(v.cfg.DataDir, datadir.RestoredFileName))
 	if isRestored {
-		return fmt.Errorf("data_dir was restored, and the store is unreachable (%w); %w", storeErr, ErrBehindStore)
+		return false, fmt.Errorf("data_dir was restored, and the store is unreachable (%w); %w", storeErr, ErrBehindStore)
 	}
-	return err
+	return false, err
 }
 
 // ReadSettings returns the copy of the settings in data_dir, with the configuration's policy retained.
