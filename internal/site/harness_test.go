@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -376,9 +377,10 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 	}
 	s.runtime.Endpoint.Dial = s.dial
 	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error, 1)
+	result, isCreated := make(chan error, 1), make(chan struct{})
 	go func() {
 		result <- run(ctx, cfg, s.runtime, func(started *site) error {
+			defer close(isCreated)
 			if s.site, s.streams = started, started.streams; n.syncPath != nil {
 				started.syncPath = n.syncPath
 			}
@@ -396,6 +398,7 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 	}()
 	select {
 	case s.checkReadiness = <-checks:
+		<-isCreated
 	case err := <-result:
 		if cancel(); !n.maySiteFail {
 			n.t.Fatal(err)
@@ -420,16 +423,25 @@ func (n *testNetwork) startSite() *testSite {
 	return s
 }
 
+// hasThreeStreams reports whether three streams are attached, including that to c0, on which requests go by default.
+// A slow start dials the fourth coordinator too, so the count alone does not show that.
+func (s *testSite) hasThreeStreams() bool {
+	s.streams.mutex.Lock()
+	hasDefault := slices.ContainsFunc(s.streams.open, func(opened *stream) bool { return opened.peer.Name == "c0" && opened.isAttached })
+	s.streams.mutex.Unlock()
+	return hasDefault && s.readMetric("oncopool_site_attached_streams") == 3
+}
+
 func (s *testSite) waitUntilReady() {
 	s.t.Helper()
 	require.WaitUntil(s.t, testTimeout, "the site is ready on three streams", func() bool {
-		return s.checkReadiness() == nil && s.readMetric("oncopool_site_attached_streams") == 3
+		return s.checkReadiness() == nil && s.hasThreeStreams()
 	})
 }
 
 func (s *testSite) waitUntilAttached() {
 	s.t.Helper()
-	require.WaitUntil(s.t, testTimeout, "the site has three attached streams", func() bool { return s.readMetric("oncopool_site_attached_streams") == 3 })
+	require.WaitUntil(s.t, testTimeout, "the site has three attached streams", func() bool { return s.hasThreeStreams() })
 }
 
 func (s *testSite) waitForProblem(text string) {

@@ -153,23 +153,14 @@ func (m *siteModel) restoreBackup() {
 	clear(m.audited)
 }
 
-// requestReply asks again only if the request's stream has closed, as a relay does.
 func (m *siteModel) requestReply(profileKey string) evidence.Reply {
-	request := testRequest{profileKey: profileKey, definition: m.definition.ID}
-	conn, timeout, ticks := m.getConn("c0"), time.After(testTimeout), time.Tick(100*time.Millisecond)
-	replies := m.startRequest(request)
-	for {
-		select {
-		case message := <-replies:
-			_, encoded := wire.SplitToken(message)
-			return require.Value(evidence.ParseReply(encoded, len(m.definition.Therapies)))
-		case <-ticks:
-			if current := m.getConn("c0"); current != nil && current != conn {
-				conn, replies = current, m.startRequest(request)
-			}
-		case <-timeout:
-			m.t.Fatalf("the site did not reply within %v; its stream is open: %t", testTimeout, m.getConn("c0") != nil)
-		}
+	select {
+	case message := <-m.startRequest(testRequest{profileKey: profileKey, definition: m.definition.ID}):
+		_, encoded := wire.SplitToken(message)
+		return require.Value(evidence.ParseReply(encoded, len(m.definition.Therapies)))
+	case <-time.After(testTimeout):
+		m.t.Fatal("the site did not reply")
+		return evidence.Reply{}
 	}
 }
 
@@ -204,7 +195,7 @@ func (m *siteModel) checkAudit(patient int) {
 }
 
 func (m *siteModel) checkPromises() {
-	require.WaitUntil(m.t, testTimeout, "the site has three streams", func() bool { return m.site.readMetric("oncopool_site_attached_streams") == 3 })
+	require.WaitUntil(m.t, testTimeout, "the site has three streams", func() bool { return m.site.hasThreeStreams() })
 	// Some profiles stay unasked, so that imports have unsent packets to drop.
 	profileKeys := []string{"LUAD|||", "LUSC|||", "NSCLC|||"}
 	for _, index := range m.random.Perm(len(profileKeys))[:1+m.random.IntN(2)] {

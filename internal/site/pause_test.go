@@ -42,7 +42,7 @@ func TestPauseWithoutTheStoreSurvivesACrashAndARestore(t *testing.T) {
 	n.store.SetFailure(nil)
 	s = n.launchSite(n.cfg, nil)
 	require.WaitUntil(t, testTimeout, "the pause is registered", func() bool {
-		return n.readRegistration().IsPaused && s.readMetric("oncopool_site_attached_streams") == 3
+		return n.readRegistration().IsPaused && s.hasThreeStreams()
 	})
 	n.expectPausedReply()
 	n.sendCommand(control.Command{Mode: control.ModeEnabled})
