@@ -46,7 +46,7 @@ go build -o "$oncopool" ./cmd/oncopool
 "$oncopool" evaluate --write-documents "$documents"
 
 answers=("$documents"/*.answer.json)
-printf '%s\n' "${answers[@]%.answer.json}" | xargs -P "$(nproc)" -I {} "$oncopool" verify --recorded-standings --answer {}.answer.json --packets {}.packets.json >/dev/null
+printf '%s\n' "${answers[@]%.answer.json}" | xargs -P "$(nproc)" -I {} "$oncopool" verify --answer {}.answer.json --packets {}.packets.json >/dev/null
 echo "oncopool verify reproduced ${#answers[@]} answers"
 
 if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then

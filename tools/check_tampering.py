@@ -80,8 +80,7 @@ def list_accepting_verifiers(executable: str, answer_bytes: bytes, packets_bytes
         answer_path, packets_path = Path(directory, "answer.json"), Path(directory, "packets.json")
         answer_path.write_bytes(answer_bytes)
         packets_path.write_bytes(packets_bytes)
-        command = [executable, "verify", "--recorded-standings", "--answer", str(answer_path), "--packets", str(packets_path)]
-        exit_code = subprocess.run(command, capture_output=True, check=False).returncode
+        exit_code = subprocess.run([executable, "verify", "--answer", answer_path, "--packets", packets_path], capture_output=True, check=False).returncode
     verifiers = ["oncopool verify"] if exit_code == 0 else []
     try:
         verify_answer(answer_bytes, packets_bytes)

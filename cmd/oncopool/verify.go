@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -79,35 +80,38 @@ func newVerifyCommand() *cobra.Command {
 type rulesFlags struct {
 	connection     *connectionFlags
 	loadDefinition func() (*definition.Definition, error)
-	// usesRecordedStandings tolerates a definition that the auditor lacks.
-	usesRecordedStandings bool
+	// namesFiles reports whether a flag names a file of the definition.
+	namesFiles func() bool
 }
 
 func addRulesFlags(command *cobra.Command, connection *connectionFlags) *rulesFlags {
-	flags := &rulesFlags{connection: connection, loadDefinition: addDefinitionLoaderFlags(command)}
-	command.Flags().BoolVar(&flags.usesRecordedStandings, "recorded-standings", false, "trust the answer's clinical standings if its network's files are not available")
-	return flags
+	namesFiles := func() bool {
+		return slices.ContainsFunc([]string{"network", "therapies", "regimens"}, command.Flags().Changed)
+	}
+	return &rulesFlags{connection, addDefinitionLoaderFlags(command), namesFiles}
 }
 
 // checkAssessments returns the line that says whether the clinical rules were applied again. It tries the given or the built-in definition, and then a coordinator's.
-// No site signs the name of a definition, so one that the auditor lacks is an error: a forger could name it.
+// No site signs the name of a definition, so an answer that names another one than the auditor's files is an error.
 func (f *rulesFlags) checkAssessments(ctx context.Context, answerJSON, packetsJSON []byte) (string, error) {
 	network, err := f.loadDefinition()
 	if err != nil {
 		return "", err
 	}
 	err = answer.VerifyAssessments(answerJSON, packetsJSON, network)
+	if errors.Is(err, answer.ErrOtherDefinition) && f.namesFiles() {
+		return "", fmt.Errorf("the packets reproduce the answer, but not under the given files: %w", err)
+	}
 	if errors.Is(err, answer.ErrOtherDefinition) && (f.connection.clusterDirectory != "" || len(f.connection.urls) > 0) {
 		if network, err = fetchDefinition(ctx, f.connection); err != nil {
 			return "", fmt.Errorf("read the network's definition: %w", err)
 		}
 		err = answer.VerifyAssessments(answerJSON, packetsJSON, network)
 	}
-	switch isOtherDefinition := errors.Is(err, answer.ErrOtherDefinition); {
-	case isOtherDefinition && !f.usesRecordedStandings:
-		return "", fmt.Errorf("the packets reproduce the answer, but its clinical standings cannot be checked: %w; give the network's files of that time "+
-			"with --network, --therapies or --regimens, its current ones with --url or --cluster, or trust the standings with --recorded-standings", err)
-	case isOtherDefinition, errors.Is(err, answer.ErrEarlierRules):
+	switch {
+	case errors.Is(err, answer.ErrOtherDefinition):
+		return "not checked: the clinical standings, which need the network's files of the answer's time; give --network, --therapies or --regimens", nil
+	case errors.Is(err, answer.ErrEarlierRules):
 		return "not checked: the clinical standings, because " + err.Error(), nil
 	}
 	return "verified: the clinical rules give its standings and warnings", err

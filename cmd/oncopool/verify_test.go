@@ -16,7 +16,7 @@ import (
 )
 
 // No site signs rules_version, so a forger can name a definition that the auditor does not have.
-func TestVerifyFailsUnderADefinitionThatTheAuditorLacks(t *testing.T) {
+func TestVerifyFailsUnderAnotherDefinitionThanTheAuditorsFiles(t *testing.T) {
 	directory, therapies := t.TempDir(), []byte("platinum\ntaxane\n")
 	network := require.Value(definition.Parse(definition.Files{therapies}, definition.Paths{}, ""))
 	p := profile.Profile{CancerType: "LUAD", Endpoint: profile.EndpointResponse}
@@ -38,8 +38,7 @@ func TestVerifyFailsUnderADefinitionThatTheAuditorLacks(t *testing.T) {
 		command.SetArgs(append(arguments, documentArguments...))
 		return command.ExecuteContext(t.Context())
 	}
-	require.Equal(t, errors.Is(runVerify(), answer.ErrOtherDefinition), true)
+	require.NoError(t, runVerify()) // The two documents suffice to recompute an honest answer.
 	require.Equal(t, errors.Is(runVerify("--therapies", writeFile("other.txt", bytes.ToUpper(therapies))), answer.ErrOtherDefinition), true)
 	require.NoError(t, runVerify("--therapies", writeFile("therapies.txt", therapies)))
-	require.NoError(t, runVerify("--recorded-standings"))
 }

@@ -30,7 +30,7 @@ func DrawRecord(methodVersion int, seed uint64, index int) *answer.Record {
 	return drawRecord(methodVersion, seed, index, "generated")
 }
 
-// otherDefinitionRules is the rules_version of a network whose definition no verifier has, so that verify needs --recorded-standings for the drawn assessments.
+// otherDefinitionRules is the rules_version of a network whose definition no verifier has, so that verify accepts the drawn assessments.
 const otherDefinitionRules = eligibility.RulesVersion + "+0000000000000000"
 
 func drawRecord(methodVersion int, seed uint64, index int, rulesVersion string) *answer.Record {
