@@ -25,3 +25,45 @@ The collapsed credit now alternates between 4 and 3, so equal latencies come fro
 
 **The silent site.** The first release's test required an escalation within 0.5 s for a site that had been silent in the previous query. That test was wrong: the escalation is permanent,
 and the site had not had its second to reply. The new test also lets that site reply to the third query after 900 ms, and requires the suggestion that the first release's rule would have lost.
+
+## Tests of fc7bf43e that are gone
+
+A model that wrote none of these changes compared each test with its successor. It read them, and ran only the restored one.
+
+| test | successor | verdict |
+|---|---|---|
+| `RetryAfterCanBeADate` | `RetryAfterCanBeADateOfTheServersClock` | **Weaker, and hid a regression:** a date in a response without a `Date` header was ignored. The test and the fallback to the local clock are restored |
+| `KnownIssueAuditOmitsTheEndOfAnAllowance` | `AuditStatesTheEndOfAnAllowance` | same input, asserts the fix |
+| `KnownIssueContraindicationNamesNoTherapy` | `ContraindicationNamesItsTherapy` | the same |
+| `KnownIssueEscalationOmitsAStandardTherapy` | `EscalationNamesAStandardOfALaterLine` | the same |
+| `KnownIssueGuessedResultColumnOmitsAFinding` | a case of `OrdinaryListIsReadOrItsDoubtIsNamed` | the same |
+| `KnownIssueOrdinaryStatementsAreRefused` | `RecurrenceAndRiskGroupAreQualifiers` | the same |
+| `KnownIssueRowsOfFivePatientsLeadWithTheHighestProbability` | a case of `SmallRowsNeitherDisplaceNorVetoALargeOne` | the same |
+| `KnownIssueSitesWithoutADimensionAreUndercounted` | `CountOfSitesWithoutADimensionIsALowerBound` | the same; the text says "At least", and the count is still 18 |
+| `KnownIssueSlowCoordinatorsFailQueries` | `SlowCoordinatorsFailNoQuery` | same seed, load and timing, asserts the fix |
+| `KnownIssueTextAdvisesARetryBesideAPendingFollowUp` | `TextAdvisesNoRetryBesideAPendingFollowUp` | same input, asserts the fix |
+| `KnownIssueStarvedRegionCountsAsDown` | `FaultModelStarvedRegionCountsAsDown` | same scenario, but **not fixed:** it became a limit, and the test asserts the escalation |
+| `RaisingTheVersionStartsTheTierWithoutAGap` | `ConfiguringEntriesStartsTheTierWithoutAGap` | same assertions; the trigger went with network version 3 |
+| `TierStartsAtTheRegionsOfTheStoreFromVersion4` | `TierStartsAtTheRegionsOfTheStore` | same ranking; the rest concerned forwarders |
+| `EntryOfTheEarlierReleaseReachesEveryRelayThroughForwarders`, `ForwardersEndWithNetworkVersion3`, `ForwardersAreThoseOfTheEarlierRelease`, `ShortMessageOfAChannelClosesTheConnection`, `UnsupportedConnectionsOfTheEarlierReleaseAreRefused` | none | their code was deleted with the forwarders |
+
+Two more were renamed by this reader, and so are not checked here: `ChangedSubjectStartsANewProfileLimit` is now the test of [its fix](bugs/bug-changed-subject-restarts-limit.md),
+and `ServiceOfTheFirstReleaseCanReadItsPacketsAsAnAuditor` is `KnownIssueFirstReleaseServiceReadsOwnPackets`.
+
+## Limits that the fault model has gained since fc7bf43e
+
+| limit | failed attempt or proof |
+|---|---|
+| A resumed site spends a block twice | [three prototypes](bugs/bug-site-open-issues.md) |
+| A resumed store node whose connection survives | [two attempts](store-confirmed-recovery.md#memory-snapshots-two-more-attempts) |
+| A resumed coordinator spends a lease twice | [a proof](memory-snapshots.md#a-coordinator), by this reader |
+| Every disk goes back; a cut-off client or `--recover-without` confirms old disks | [a proof](store-confirmed-recovery.md) |
+| The store and a site's disk go back | [a partial fix, and a proof for the rest](bugs/bug-image-with-equal-revision.md) |
+| A pause without the store loses every copy | [a proof and five options](pause-copies.md) |
+| An offline site has only its coarse bound | [a measured attempt](bugs/bug-site-open-issues.md); the added words describe [a fix](bugs/bug-offline-site-hides-dropped-rows.md) |
+| A lost evidence version, and an import that merges one of its ids | [an attempt for the lost history](bugs/bug-backup-before-import.md); **none for the merge itself** |
+| Total silence: a site or region without processor time | **none in the journal.** The proof is in the fault model only |
+| Total silence: an uplink that one round fills | **none in the journal,** which [only observes it](site-backlog.md). The same proof holds only if no byte of the replies arrives |
+| Total silence: a region without a store majority | **none.** Its coordinators are heard, so the proof does not apply. The limit is older than its new heading |
+| An import without recorded texts | **none.** [The options](export-readings.md) reject an import after every change, but not for those versions alone. Nothing covers an unmarked FHIR Condition or a cBioPortal heading |
+| Two copies of an export, imported under different releases | **none.** [The fix](bugs/bug-duplicates-count-twice-after-import.md) only states it as a cost |

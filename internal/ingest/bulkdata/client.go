@@ -204,7 +204,11 @@ func parseRetryAfter(header http.Header, defaultDelay time.Duration) time.Durati
 		return max(time.Duration(seconds)*time.Second, minRetryDelay)
 	}
 	retryAt, retryErr := http.ParseTime(header.Get("Retry-After"))
-	if sentAt, err := http.ParseTime(header.Get("Date")); err == nil && retryErr == nil && retryAt.After(sentAt) {
+	sentAt, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		sentAt = time.Now()
+	}
+	if retryErr == nil && retryAt.After(sentAt) {
 		return retryAt.Sub(sentAt)
 	}
 	return defaultDelay

@@ -144,6 +144,12 @@ func TestAuthorization(t *testing.T) {
 	}
 }
 
+func TestRetryAfterCanBeADate(t *testing.T) {
+	header := http.Header{"Retry-After": {time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)}}
+	require.Equal(t, parseRetryAfter(header, time.Second).Round(10*time.Minute), time.Hour)
+	require.Equal(t, parseRetryAfter(http.Header{"Retry-After": {"Fri, 31 Dec 1999 23:59:59 GMT"}}, time.Second), time.Second)
+}
+
 func TestRetryAfterCanBeADateOfTheServersClock(t *testing.T) {
 	header := http.Header{"Date": {"Fri, 31 Dec 1999 22:00:00 GMT"}, "Retry-After": {"Fri, 31 Dec 1999 23:00:00 GMT"}}
 	require.Equal(t, parseRetryAfter(header, time.Second), time.Hour)
