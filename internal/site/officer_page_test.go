@@ -30,10 +30,18 @@ import (
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/officerpage"
 	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/testbed/glewlwyd"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const officerAddress = "officer@hospital.example"
+
+// A site reaches its provider through the default transport, which must trust the certificate of package httptest.
+func init() {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	http.DefaultTransport = donor.Client().Transport
+}
 
 // pageNetwork is a testNetwork whose site serves the officer's page.
 type pageNetwork struct {
@@ -230,21 +238,50 @@ func TestSignInOfAnotherBrowserIsRefused(t *testing.T) {
 	}
 }
 
-func TestPageServesTLSAndPausesWithoutTheStore(t *testing.T) {
-	n := newPageNetwork(t)
+// enableTLS returns a transport that trusts the page.
+func (n *pageNetwork) enableTLS() http.RoundTripper {
 	donor := httptest.NewTLSServer(nil) // its certificate is valid for 127.0.0.1
 	defer donor.Close()
 	page, pair := n.cfg.OfficerPage, donor.TLS.Certificates[0]
-	n.url, page.CertificateFile = "https://"+page.Address, filepath.Join(t.TempDir(), "page.pem")
+	n.url, page.CertificateFile = "https://"+page.Address, filepath.Join(n.t.TempDir(), "page.pem")
 	page.PublicURL, page.KeyFile = n.url+"/", page.CertificateFile
-	require.NoError(t, os.WriteFile(page.CertificateFile, slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}),
+	require.NoError(n.t, os.WriteFile(page.CertificateFile, slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: require.Value(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))})), 0o600))
+	return donor.Client().Transport
+}
+
+func TestOfficerPausesTheSiteOverTLSWithARealProvider(t *testing.T) {
+	n := newPageNetwork(t)
+	pageTransport := n.enableTLS()
+	provider, page := glewlwyd.Start(t, n.url+"/auth/callback"), n.cfg.OfficerPage
+	page.ProviderURL, page.ClientID, page.ClientSecretFile = provider.IssuerURL, glewlwyd.ClientID, provider.ClientSecretFile
+	page.Scopes, page.SubjectClaim, page.Officers = nil, glewlwyd.SubjectClaim, []string{glewlwyd.Username}
+	n.importCases(formatCases(6))
+	n.startSite()
+	c := n.newClient()
+	c.client.Transport = pageTransport
+	c.expectNoAccess("before the sign-in")
+	_, body := c.sendRequest(http.MethodGet, "/auth/login", nil)
+	match := csrfTokenPattern.FindStringSubmatch(body)
+	if match == nil {
+		t.Fatalf("the sign-in ended with:\n%s", body)
+	}
+	c.csrfToken = match[1]
+	c.sendRequest(http.MethodPost, "/pause", url.Values{"csrf_token": {c.csrfToken}})
+	require.Equal(t, n.sendCommand(control.Command{IsReadOnly: true}).Mode, control.ModePaused)
+	c.sendRequest(http.MethodPost, "/sign-out", url.Values{"csrf_token": {c.csrfToken}})
+	c.expectNoAccess("after the sign-out")
+}
+
+func TestPageServesTLSAndPausesWithoutTheStore(t *testing.T) {
+	n := newPageNetwork(t)
+	pageTransport := n.enableTLS()
 	n.importCases(formatCases(6))
 	n.startSite().setBlocked(true, "c0", "c1", "c2", "c3")
 
 	n.provider.QueueUser(newOfficer())
 	c := n.newClient()
-	c.client.Transport = donor.Client().Transport
+	c.client.Transport = pageTransport
 	_, body := c.sendRequest(http.MethodGet, "/auth/login", nil)
 	if cookies := c.listCookies(); len(cookies) != 1 || !strings.HasPrefix(cookies[0].Name, "__Host-") {
 		t.Fatalf("got cookies %v and:\n%s", cookies, body)
