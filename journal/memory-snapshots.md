@@ -66,6 +66,9 @@ leases of requester limits.
 | A site needs two surviving streams. | Rejected on paper. With two coordinators, each restart would forfeit a block. |
 | Chain the connections to store nodes and coordinators by their pings. When the chain ends, forfeit the leases and close the sites' streams. | Kept. It adds nothing to a request, and a store outage ends no chain. |
 
+Forfeiting also at each jump against the store's clock was rejected on paper. It finds coordinators that resume together only at the next measurement, after up to 10 s, and every pause of 3 s would cost the leases.
+Before its first message from outside the snapshot, a resumed coordinator has the same inputs as the original, so it admits the same number of profiles from memory. An idle lease now [shrinks to 4](bugs/bug-idle-leases-accumulate.md).
+
 A pause or partition of over 10 s now costs the leases, as a crash does. Two gaps remain. The old connections fail only at their first write, so up to
 one heartbeat of 2 s passes first, or 10 s if nothing resets them. And coordinators that resume from one snapshot continue each other's chains.
 The chain and the forfeit are tested separately, without a hypervisor. The first version passed those tests and missed a real pause of 22 s, because a coordinator

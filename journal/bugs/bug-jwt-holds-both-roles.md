@@ -4,11 +4,18 @@ A model tester submitted queries and read packets in turn, with a clinician JWT 
 
 **Cause.** Only an issued clinician token excluded the other role. No registry lists JWTs.
 
-**Fix.** An issued auditor token excludes a clinician JWT. An auditor with a provider's name is refused until 24 hours after the last admission or lease in the profile history, which is the only shared trace of a clinician JWT.
-A register of each JWT's expiry would be exact, but would put a store write before a clinician's first query.
+**Fix.** An issued token excludes a JWT of the other role, under each name that the JWT carries. A clinician's JWT is accepted only once a register of its requester holds the role until the JWT's expiry or later.
+Each request of an auditor reads the registers of its names. A write holds the role for at least a day, so hourly tokens need one write a day.
 
-**Limit.** A clinician JWT that lasts longer than a day, or that only repeats profiles of earlier days without a sign-in, leaves no new trace. The packets of the person's own profiles are refused regardless.
+| attempt | outcome |
+|---|---|
+| Refuse the auditor for 24 hours after the last entry of the profile history | Replaced. It missed a JWT that lasts longer, or that only repeats profiles or reads answers, and `token reset-limit` erased the trace |
+| Write the register in the background | Rejected on paper. A read takes one round trip and the write three, and a crash would lose the trace |
+| Record the role under every name of the clinician's JWT | Rejected on paper. A person who can edit `email` could lock out an auditor |
 
-**Test.** `TestIssuedAuditorTokenExcludesAClinicianJWT` and `TestAuditorJWTWaitsForTheClinicianJWTToExpire`.
+**Limit.** A JWT that was never presented is unknown. From its first use the auditor role ends.
 
-**Cost.** One store read for each request of such an auditor, and a day's wait after a change of role.
+**Test.** `TestIssuedAuditorTokenExcludesAClinicianJWT`, `TestAuditorJWTWaitsForTheClinicianJWTToExpire`, `TestEveryUseOfAClinicianJWTExcludesTheAuditorRoleUntilItsExpiry` and `TestIssuedTokenExcludesTheOtherRoleUnderEveryName`.
+
+**Cost.** A clinician with a JWT waits for one store read a day at each coordinator, and for a swap at the first of them. That is usually the sign-in, but a query behind a rotating load balancer. The latency was not measured.
+Each request of an auditor with a provider's name reads the store, and a change of role takes up to a day.

@@ -71,6 +71,7 @@ type server struct {
 	api           huma.API
 	authenticator *auth.Authenticator
 	limiter       *quota.Limiter
+	roles         roleCache
 	readLog       *readlog.Writer
 	recent        *recent.Index
 	followUps     *followup.Service

@@ -32,7 +32,7 @@ func (s *server) registerDefinitionOperations() {
 }
 
 func (s *server) getDefinition(ctx context.Context, input *definitionInput) (*output[client.Definition], error) {
-	s.leaseQuota(ctx, 0) // a query usually follows
+	s.leaseQuota(ctx, s.limiter.RequestIdleLease, 0) // a query usually follows
 	active := s.GetDefinitions().Active
 	result := client.Definition{DefaultEndpoint: s.applyDefaultEndpoint(active).DefaultEndpoint}
 	result.ConsultationLevel = profile.LevelClass

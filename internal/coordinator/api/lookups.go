@@ -55,7 +55,7 @@ func (s *server) registerLookupOperations() {
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",
 		Description: "Also prepares this coordinator for a clinician's queries, which makes the first one faster.",
 	}, func(ctx context.Context, _ *struct{}) (*output[client.Session], error) {
-		s.leaseQuota(ctx, signInLeaseTimeout)
+		s.leaseQuota(ctx, s.limiter.RequestLease, signInLeaseTimeout)
 		session := getSession(ctx)
 		return &output[client.Session]{client.Session{
 			Subject: session.Subject, Hospital: session.Hospital, Role: string(session.Role), ExpiresAt: session.ExpiresAt,
@@ -69,7 +69,7 @@ func (s *server) interpretProfile(ctx context.Context, input *struct{ Body inter
 	if err != nil {
 		return nil, err
 	}
-	s.leaseQuota(ctx, 0) // a query usually follows, and the lease of the sign-in may have expired
+	s.leaseQuota(ctx, s.limiter.RequestIdleLease, 0) // a query usually follows, and the lease of the sign-in may have expired
 	return &output[client.Interpretation]{s.describeProfile(canonical)}, nil
 }
 

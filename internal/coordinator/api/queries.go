@@ -160,11 +160,11 @@ func (s *server) completeSubmission(
 	return result, nil
 }
 
-// leaseQuota prepares for the queries of a clinician, and waits at most timeout for the store.
-func (s *server) leaseQuota(ctx context.Context, timeout time.Duration) {
+// leaseQuota prepares for the queries of a clinician with requestLease, and waits at most timeout for the store.
+func (s *server) leaseQuota(ctx context.Context, requestLease func(requesterName string) <-chan struct{}, timeout time.Duration) {
 	if session := getSession(ctx); session.Role == auth.RoleClinician && !session.Unlimited && s.authenticator.CheckReady() == nil {
 		select {
-		case <-s.limiter.RequestLease(session.Requester()):
+		case <-requestLease(session.Requester()):
 		case <-time.After(timeout):
 		}
 	}

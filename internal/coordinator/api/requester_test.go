@@ -14,6 +14,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -45,6 +46,8 @@ func TestHistoryUnderAnEarlierSubjectWithholdsPackets(t *testing.T) {
 	f.expect(200, f.colleague, postQuery, formatQuery("same-profile", "V600E"))
 	f.expect(200, f.clinician, postQuery, formatQuery("other-profile", "V600K"))
 	auditor := signToken("audit", jwt.MapClaims{"sub": "Sub-1", "tid": "tenant", "oid": "oid-1"})
+	f.expect(403, auditor, "GET /v1/queries/other-profile/packets", "", "both roles")
+	f.setClockOffset(roleChangeDelay + time.Hour)
 	independent := signToken("audit", jwt.MapClaims{"sub": "Sub-2", "tid": "tenant", "oid": "oid-2", "upn": "a\x00b", "email": strings.Repeat("e", 2000)})
 	for queryID, status := range map[string]int{"own": 403, "same-profile": 403, "other-profile": 200} {
 		f.expect(status, auditor, "GET /v1/queries/"+queryID+"/packets", "")
@@ -83,8 +86,62 @@ func TestAuditorJWTWaitsForTheClinicianJWTToExpire(t *testing.T) {
 	f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "Ann"}), postQuery, formatQuery("own", "V600E"))
 	f.expect(403, auditor, "GET /v1/queries/other/packets", "", "both roles")
 	f.expect(403, auditor, "GET /v1/queries/other", "", "both roles")
-	for _, handler := range f.handlers {
-		handler.(*Handler).server.GetTime = func() time.Time { return time.Now().Add(roleChangeDelay + time.Hour) }
-	}
+	f.setClockOffset(roleChangeDelay + time.Hour)
 	f.expect(200, auditor, "GET /v1/queries/other/packets", "")
+}
+
+func (f *fixture) setClockOffset(offset time.Duration) {
+	for _, handler := range f.handlers {
+		handler.(*Handler).server.GetTime = func() time.Time { return time.Now().Add(offset) }
+	}
+}
+
+func TestEveryUseOfAClinicianJWTExcludesTheAuditorRoleUntilItsExpiry(t *testing.T) {
+	const lifetime = 30 * 24 * time.Hour
+	for route, body := range map[string]string{postQuery: formatQuery("own", "V600E"), "GET /v1/queries/other": ""} {
+		f, signToken := newProviderFixture(t)
+		f.expect(200, f.clinician, postQuery, formatQuery("other", "V600K"))
+		for range f.handlers { // Each coordinator caches the role of a short JWT.
+			f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "ann"}), "GET /v1/queries/other", "")
+		}
+		f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "ann", "exp": time.Now().Add(lifetime).Unix()}), route, body)
+		require.Value(quota.Reset(t.Context(), f.store, "north/sso:ann"))
+		auditor := signToken("audit", jwt.MapClaims{"sub": "Ann"})
+		f.setClockOffset(lifetime - time.Hour)
+		f.expect(403, auditor, "GET /v1/queries/other/packets", "", "both roles")
+		f.setClockOffset(lifetime + time.Hour)
+		f.expect(200, auditor, "GET /v1/queries/other/packets", "")
+	}
+}
+
+func TestIssuedTokenExcludesTheOtherRoleUnderEveryName(t *testing.T) {
+	f, signToken := newProviderFixture(t)
+	issueToken := func(principal auth.Principal) string {
+		principal.Hospital = "north"
+		token, _, err := auth.IssueToken(t.Context(), f.store, principal, time.Now(), time.Hour)
+		require.NoError(t, err)
+		return token
+	}
+	issueToken(auth.Principal{Subject: "sso:ann", Role: auth.RoleClinician})
+	issueToken(auth.Principal{Subject: "sso:bob", Role: auth.RoleAuditor})
+	issueToken(auth.Principal{Subject: "ehr", Role: auth.RoleClinician, PerUser: true})
+	user := issueToken(auth.Principal{Subject: "ehr#kim", Role: auth.RoleAuditor})
+	for _, token := range []string{
+		user, user, // An unknown issued token makes each coordinator read the registry.
+		signToken("audit", jwt.MapClaims{"sub": "ann", "tid": "tenant", "oid": "oid-1"}),
+		signToken("oncology", jwt.MapClaims{"sub": "bob", "tid": "tenant", "oid": "oid-2"}),
+	} {
+		f.expect(403, token, "GET /v1/queries/other", "", "both roles")
+	}
+}
+
+func TestChangedSubjectKeepsTheProfileLimit(t *testing.T) {
+	f, signToken := newProviderFixture(t)
+	f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "sub-1"}), postQuery, formatQuery("first", "V600E"))
+	later := signToken("oncology", jwt.MapClaims{"sub": "sub-1", "tid": "tenant", "oid": "oid-1"})
+	for range f.handlers {
+		f.expect(429, later, postQuery, formatQuery("second", "V600K"))
+	}
+	// A claim that people can edit links no histories.
+	f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "sub-2", "email": "sub-1"}), postQuery, formatQuery("third", "V600K"))
 }

@@ -28,7 +28,7 @@ func (s *server) registerRowsOperation() {
 }
 
 func (s *server) interpretRows(ctx context.Context, request *struct{ Body rowsRequest }) (*output[rowsResponse], error) {
-	s.leaseQuota(ctx, 0) // the rows' queries usually follow
+	s.leaseQuota(ctx, s.limiter.RequestLease, 0) // the rows' queries usually follow
 	ctx, cancel := context.WithTimeout(ctx, interpretationTimeout)
 	defer cancel()
 	response := rowsResponse{make([]client.RowInterpretation, len(request.Body.Rows))}

@@ -11,12 +11,15 @@ import (
 )
 
 const (
-	// A crash of the holder forfeits its lease, so a lease grows to maxLeaseSize only once it is being used.
+	// A crash of the holder forfeits its lease, so a lease exceeds idleLeaseSize only while it is being used,
+	// or for signInPeriod after a sign-in. See journal/bugs/bug-idle-leases-accumulate.md.
+	idleLeaseSize    = standbyLeaseSize
 	initialLeaseSize = 16
 	maxLeaseSize     = 32
+	signInPeriod     = 30 * time.Second
 	// minLeaseSize is the first lease beside a full one. It then grows with the profiles of the last usePeriod.
 	minLeaseSize = 2
-	usePeriod    = 10 * time.Minute
+	usePeriod    = 10 * time.Second
 	// reserveCount is the number of profiles that are left when a lease is renewed, or the other leases are recalled.
 	reserveCount = 8
 	// maxLeaseCount bounds the writers that contend for a register after a recall.
@@ -31,6 +34,8 @@ type leaseDemand int
 
 const (
 	demandNone leaseDemand = iota
+	// demandReduction writes a lease that reduceLease has made smaller.
+	demandReduction
 	demandStandby
 	// demandFailover follows an admission by the standby. From demandRenewal on, the requester is known to stay at this coordinator.
 	demandFailover
@@ -53,8 +58,8 @@ type account struct {
 	unusedCount int
 	unwritten   []admission
 	// requested holds the latest profiles that this process was asked to admit.
-	requested   []admission
-	hasSignedIn bool
+	requested  []admission
+	signedInAt time.Time
 	// isForfeited keeps an exchange in flight from being followed by one that would shrink the lease.
 	isForfeited bool
 	// defersReturnUntil is zero, or ends the period in which another process writes the return of the surrendered lease.
@@ -104,7 +109,7 @@ type exchange struct {
 
 // needsStandby reports whether the exchange takes or renews a lease that the standby does not know of.
 func (e *exchange) needsStandby() bool {
-	return e.lease.size > 0 && e.demand != demandStandby && e.demand != demandFailover
+	return e.lease.size > 0 && e.demand != demandReduction && e.demand != demandStandby && e.demand != demandFailover
 }
 
 func (a *account) getName() string { return a.key[len(keyPrefix):] }
@@ -135,6 +140,28 @@ func (a *account) countRequested(now time.Time) (count int) {
 		}
 	}
 	return count
+}
+
+// computeLeaseSize returns the size that the requester's recent use of this process justifies.
+func (a *account) computeLeaseSize(now time.Time) int {
+	minSize := idleLeaseSize
+	if now.Sub(a.signedInAt) < signInPeriod {
+		minSize = initialLeaseSize
+	}
+	return min(max(minSize, 2*a.countRequested(now)), maxLeaseSize)
+}
+
+// reduceLease gives up the unused profiles above computeLeaseSize, and reports whether the register needs an exchange.
+func (a *account) reduceLease(now time.Time) (isReduced bool) {
+	if a.lease.size <= idleLeaseSize {
+		return false
+	}
+	size := a.computeLeaseSize(now)
+	if size > idleLeaseSize && a.unusedCount < 2*size {
+		return false
+	}
+	a.unusedCount, a.demand = min(a.unusedCount, size), max(a.demand, demandReduction)
+	return true
 }
 
 func (a *account) needsRenewal(now time.Time) bool {
@@ -189,6 +216,9 @@ func (a *account) planExchange(now time.Time) *exchange {
 			a.lease.id = rand.Uint64() | 1
 		}
 		planned.lease = lease{id: a.lease.id, expiresAt: now.Add(leaseDuration).Truncate(time.Second), size: size}
+		if a.demand == demandReduction && len(a.waiters) == 0 {
+			planned.lease.expiresAt = a.lease.expiresAt
+		}
 		next.leases = append(next.leases, planned.lease)
 	}
 	next.keepLatest(max(a.windows[0].limit, a.windows[1].limit))
@@ -204,24 +234,26 @@ func (a *account) allocateLease(otherLeases []lease, availableCount int, now tim
 	if a.demand < demandRenewal && a.lease.size == 0 && (len(otherLeases) >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
 		return 0
 	}
-	targetSize := initialLeaseSize
+	targetSize := a.computeLeaseSize(now)
 	switch {
 	case a.demand == demandStandby && len(a.waiters) == 0:
 		targetSize = standbyLeaseSize
-	case len(a.unwritten)+len(a.waiters) >= reserveCount && a.countRequested(now) >= reserveCount: // unwritten includes the admissions as a standby
-		targetSize = maxLeaseSize
-	}
-	// Behind a load balancer every coordinator sees a few queries, and one crash would forfeit a full lease at each.
-	if targetSize > standbyLeaseSize && !a.mayHoldFullLease(otherLeases) {
+	case !a.mayHoldFullLease(otherLeases): // Behind a load balancer every coordinator sees a few queries, and one crash would forfeit a full lease at each.
 		targetSize = min(targetSize, max(minLeaseSize, min(a.lease.size, standbyLeaseSize), a.countRequested(now)))
+	case len(a.unwritten)+len(a.waiters) == 0:
+		targetSize = min(targetSize, initialLeaseSize)
 	}
 	return max(min(targetSize-a.unusedCount, (availableCount+1)/2), 0)
 }
 
-// mayHoldFullLease allows one lease above standbyLeaseSize, and a second one after a sign-in, because a client signs in at two coordinators.
+// mayHoldFullLease allows two leases above standbyLeaseSize after sign-ins, because a client signs in at two coordinators.
+// Without a sign-in, it allows one beside the standby's.
 func (a *account) mayHoldFullLease(otherLeases []lease) bool {
 	fullCount := len(slices.DeleteFunc(slices.Clone(otherLeases), func(other lease) bool { return other.size <= standbyLeaseSize }))
-	return fullCount == 0 || fullCount == 1 && a.hasSignedIn
+	if a.signedInAt.IsZero() {
+		return fullCount == 0 && len(otherLeases) <= 1
+	}
+	return fullCount <= 1
 }
 
 // finishExchange takes the register after planned, and ends the waiters that it decides.

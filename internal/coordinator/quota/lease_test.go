@@ -108,7 +108,7 @@ func TestResumedProcessDoesNotSpendALeaseTwice(t *testing.T) {
 			limiter.accounts[requesterName] = &snapshot
 			limiter.mutex.Unlock()
 			limiter.ForfeitLeases()
-			if count, expected := countAdmitted(t, 200, limiter), DefaultProfilesPerDay-max(usedCount, initialLeaseSize); count != expected {
+			if count, expected := countAdmitted(t, 200, limiter), max(DefaultProfilesPerDay-usedCount-idleLeaseSize, 0); count != expected {
 				t.Errorf("%d profiles were admitted after %d and a resume, expected %d", count, usedCount, expected)
 			}
 		})
@@ -260,7 +260,7 @@ func TestBurstIsDecidedInTimeWhileNoHolderResponds(t *testing.T) {
 
 func TestCrashBehindALoadBalancerForfeitsFewProfilesAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const usedCount, minCount = 20, DefaultProfilesPerDay - maxLeaseSize - standbyLeaseSize
+		const usedCount, minCount = 20, DefaultProfilesPerDay - 2*idleLeaseSize - (maxLeaseCount-2)*minLeaseSize
 		store := slowStore{kvmemory.New()}
 		ctx, crash := context.WithCancel(t.Context())
 		limiters := make([]*Limiter, 10)
@@ -290,5 +290,49 @@ func TestCrashBehindALoadBalancerForfeitsFewProfilesAndSaysSo(t *testing.T) {
 		err := restarted.Admit(t.Context(), requesterName, "further")
 		require.ErrorContains(t, err, "were reserved by coordinators that have failed")
 		require.ErrorContains(t, err, "and otherwise in about 23 h 5")
+	})
+}
+
+func TestCrashAfterFailoversForfeitsFewProfiles(t *testing.T) {
+	for interval, maxLostCount := range map[time.Duration]int{time.Second: 32, 5 * time.Second: 20, time.Minute: 20} {
+		synctest.Test(t, func(t *testing.T) {
+			const coordinatorCount, countPerCoordinator = 4, 15
+			store := slowStore{kvmemory.New()}
+			ctx, crash := context.WithCancel(t.Context())
+			for range coordinatorCount {
+				limiter := NewLimiter(ctx, store, config.RequesterLimits{})
+				<-limiter.RequestLease(requesterName)
+				for range countPerCoordinator {
+					countAdmitted(t, 1, limiter)
+					time.Sleep(interval)
+				}
+			}
+			crash()
+			remainingCount := countAdmitted(t, 200, newLimiter(t, store, config.RequesterLimits{}))
+			lostCount := DefaultProfilesPerDay - coordinatorCount*countPerCoordinator - remainingCount
+			if t.Logf("one profile every %v: %d were lost", interval, lostCount); lostCount < 0 || lostCount > maxLostCount {
+				t.Errorf("expected 0 to %d", maxLostCount)
+			}
+		})
+	}
+}
+
+func TestIdleLeaseShrinksAndGrowsAtTheNextSignIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := slowStore{kvmemory.New()}
+		limiter := signIn(t, store)
+		for range 3 {
+			startedAt := time.Now()
+			if countAdmitted(t, initialLeaseSize, limiter); time.Since(startedAt) > 0 {
+				t.Errorf("the burst after a sign-in waited %v", time.Since(startedAt))
+			}
+			time.Sleep(signInPeriod + 2*maintenanceInterval)
+			<-limiter.RequestIdleLease(requesterName)
+			stored := require.Value(readHistory(t.Context(), store, requesterName, time.Now()))
+			if count := stored.countReserved(time.Time{}); count != idleLeaseSize {
+				t.Errorf("an idle requester has %d reserved profiles, expected %d", count, idleLeaseSize)
+			}
+			<-limiter.RequestLease(requesterName)
+		}
 	})
 }

@@ -5,7 +5,7 @@
 // A coordinator leases part of the allowance ahead of need, so that a query does not wait for the
 // store. Leases are recalled before a profile is refused. See journal/requester-limits.md.
 //
-// At sign-in a coordinator leases 16 profiles for 30 minutes, and up to 32 for an active requester; its standby leases 4.
+// A coordinator leases 4 profiles for 30 minutes, 16 in the 30 s after a sign-in, and up to 32 during a burst; its standby leases 4.
 // Beyond two sign-ins, a further coordinator leases 2, and then as many as it was recently asked for. Unused profiles
 // return at expiry, at shutdown and on a recall. The whole lease counts as used after a crash, a memory snapshot or a
 // pause that ends every connection.
@@ -215,14 +215,28 @@ func awaitResult(ctx context.Context, waiting *waiter) error {
 	}
 }
 
-// RequestLease prepares for queries of requesterName. The channel is closed once the attempt has ended, with or without a lease.
+// RequestLease prepares for a burst of queries of requesterName. The channel is closed once the attempt has ended, with or without a lease.
 func (l *Limiter) RequestLease(requesterName string) <-chan struct{} {
+	return l.requestLease(requesterName, true)
+}
+
+// RequestIdleLease is RequestLease for a single query or consultation.
+func (l *Limiter) RequestIdleLease(requesterName string) <-chan struct{} {
+	return l.requestLease(requesterName, false)
+}
+
+func (l *Limiter) requestLease(requesterName string, expectsBurst bool) <-chan struct{} {
 	accountName := auth.FoldRequester(requesterName)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	a := l.getAccount(accountName)
-	a.hasSignedIn = true
-	if a.unusedCount == 0 || a.needsRenewal(l.readClock()) {
+	now := l.readClock()
+	// A lease that was reduced since the last sign-in grows again.
+	isReduced := expectsBurst && now.Sub(a.signedInAt) >= signInPeriod && a.unusedCount <= reserveCount
+	if expectsBurst {
+		a.signedInAt = now
+	}
+	if isReduced || a.unusedCount == 0 || a.needsRenewal(now) {
 		a.demand = demandSignIn
 		l.startSync(a)
 	}

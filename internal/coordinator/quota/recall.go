@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +23,8 @@ const (
 	storePollInterval  = 50 * time.Millisecond
 	// maxExpiriesPerRound spreads the returns of leases that were taken together.
 	maxExpiriesPerRound = 160
+	// maxReductionsPerRound is lower, because the requesters of a tumor board sign in together, shortly before its queries.
+	maxReductionsPerRound = 4
 )
 
 // readRecalls returns the announced lease ids, or none while the store is unavailable.
@@ -45,7 +46,7 @@ func (l *Limiter) readRecalls() map[uint64]bool {
 	return isRecalled
 }
 
-// maintainAccounts returns recalled and expired leases, and evicts idle accounts.
+// maintainAccounts returns recalled and expired leases, reduces unused ones, and evicts idle accounts.
 func (l *Limiter) maintainAccounts() {
 	if l.ctx.Err() != nil {
 		return
@@ -53,7 +54,7 @@ func (l *Limiter) maintainAccounts() {
 	isRecalled := l.readRecalls()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, expiryCount := l.readClock(), 0
+	now, expiryCount, reductionCount := l.readClock(), 0, 0
 	for name, a := range l.accounts {
 		switch {
 		case a.lease.id == 0:
@@ -66,6 +67,9 @@ func (l *Limiter) maintainAccounts() {
 		case !a.isSyncing && !now.Before(a.lease.expiresAt) && expiryCount < maxExpiriesPerRound:
 			expiryCount++
 			l.startReturn(a)
+		case !a.isSyncing && reductionCount < maxReductionsPerRound && a.reduceLease(now):
+			reductionCount++
+			l.startSync(a)
 		}
 	}
 	if len(l.accounts) > 0 {
@@ -141,10 +145,35 @@ func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey stri
 	return false, isUnknown, nil
 }
 
-// GetLastUse returns the latest time at which requesterName may have had a new profile admitted, or the zero time. A lease counts until its expiry.
-func (l *Limiter) GetLastUse(ctx context.Context, requesterName string) (time.Time, error) {
-	stored, err := readHistory(ctx, l.store, auth.FoldRequester(requesterName), l.readClock())
-	return slices.MaxFunc(append(stored.listTimes(), time.Time{}), time.Time.Compare), err
+// InheritHistory starts the history of requesterName, if it has none, with the profiles of earlierNames, which name the same person.
+func (l *Limiter) InheritHistory(ctx context.Context, requesterName string, earlierNames []string) error {
+	if len(earlierNames) == 0 {
+		return nil
+	}
+	if err := l.waitForMigration(ctx); err != nil {
+		return err
+	}
+	_, err := kv.UpdateRegister(ctx, l.store, keyPrefix+auth.FoldRequester(requesterName), func(data []byte) ([]byte, error) {
+		if len(data) > 0 {
+			return nil, nil
+		}
+		var inherited history
+		for _, name := range earlierNames {
+			earlier, err := l.readCompleteHistory(ctx, auth.FoldRequester(name))
+			if err != nil {
+				return nil, err
+			}
+			earlier.forfeitLeases(l.readClock().Add(2 * leaseDuration)) // Their holders did not respond.
+			if len(earlier.admissions) > len(inherited.admissions) {    // A name that has inherited includes its predecessor.
+				inherited.admissions = earlier.admissions
+			}
+		}
+		if len(inherited.admissions) == 0 {
+			return nil, nil
+		}
+		return inherited.encode(), nil
+	})
+	return err
 }
 
 // Reset clears the history of requesterName and returns how many admissions it held.

@@ -173,12 +173,14 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (session
 			return Session{}, fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, requester)
 		}
 	}
-	// IssueToken refuses the second role, but a token file or an earlier release can have granted it.
-	if session.Role == RoleAuditor && time.Now().Before(snapshot.clinicianExpiries[FoldRequester(requester)]) {
-		return Session{}, fmt.Errorf("%w: %s also holds a clinician token, and one person cannot have both roles", ErrNoAccess, requester)
-	}
-	if session.Role == RoleClinician && isJWT(token) && time.Now().Before(snapshot.auditorExpiries[FoldRequester(requester)]) {
-		return Session{}, fmt.Errorf("%w: %s also holds an auditor token, and one person cannot have both roles; the network operator can revoke it", ErrNoAccess, requester)
+	// IssueToken refuses the second role, but a provider, a token file or an earlier release can have granted it.
+	for _, name := range append(session.ListNames(), trimUser(requester)) {
+		if session.Role == RoleAuditor && time.Now().Before(snapshot.clinicianExpiries[FoldRequester(name)]) {
+			return Session{}, fmt.Errorf("%w: %s also holds a clinician token, and one person cannot have both roles", ErrNoAccess, name)
+		}
+		if session.Role == RoleClinician && isJWT(token) && time.Now().Before(snapshot.auditorExpiries[FoldRequester(name)]) {
+			return Session{}, fmt.Errorf("%w: %s also holds an auditor token, and one person cannot have both roles; the network operator can revoke it", ErrNoAccess, name)
+		}
 	}
 	return session, nil
 }

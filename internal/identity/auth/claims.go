@@ -18,6 +18,9 @@ import (
 // because the operator may know a person by another name than the token's subject.
 var identifyingClaims = []string{"sub", "uid", "oid", "preferred_username", "upn", "email"}
 
+// defaultSubjectClaims are those that selectSubject chooses without subject_claim. A person cannot edit them.
+var defaultSubjectClaims = []string{"sub", "uid", "oid"}
+
 // integerPattern matches a JSON integer of any size, also from a provider that holds it as a float.
 var integerPattern = lazyregexp.New(`^(-?[0-9]+)(\.0+)?$`)
 
@@ -69,6 +72,10 @@ func (i *issuer) selectSubject(claims claimSet) (string, error) {
 		subjectClaim = "oid"
 	}
 	subjectClaim = cmp.Or(subjectClaim, "sub")
+	// Some providers let a person enter any address.
+	if subjectClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
+		return "", fmt.Errorf("%w: claim \"email_verified\" is not true; verify the address, or choose another subject_claim", ErrNoAccess)
+	}
 	identifiers := claims.listIdentifiers(subjectClaim)
 	if len(identifiers) != 1 {
 		return "", fmt.Errorf("%w: claim %q must hold one string or integer, which identifies the person; "+
@@ -102,7 +109,12 @@ func (i *issuer) mapToSession(token *oidc.IDToken) (session Session, err error) 
 	}
 	for _, name := range identifyingClaims {
 		for _, alias := range claims.listIdentifiers(name) {
-			session.aliases = append(session.aliases, newPrincipal(alias).Requester())
+			principal := newPrincipal(alias)
+			session.aliases = append(session.aliases, principal.Requester())
+			if principal.Role = session.Role; slices.Contains(defaultSubjectClaims, name) && principal.Validate() == nil &&
+				!IsSameRequester(principal.Requester(), session.Requester()) {
+				session.earlierNames = append(session.earlierNames, principal.Requester())
+			}
 		}
 	}
 	return session, nil

@@ -146,3 +146,12 @@ func TestExpiryInMillisecondsIsRefused(t *testing.T) {
 	provider, settings := startProvider(t, "north")
 	checkToken(t, signToken(t, provider, jwt.MapClaims{"exp": time.Now().UnixMilli()}), ErrInvalidToken, startAuthenticator(t, kvmemory.New(), "", settings))
 }
+
+func TestEmailNamesThePersonOnlyIfVerified(t *testing.T) {
+	provider, settings := startProvider(t, "north")
+	settings.SubjectClaim = "email"
+	authenticator := startAuthenticator(t, kvmemory.New(), "", settings)
+	for isVerified, expected := range map[any]error{true: nil, "true": nil, false: ErrNoAccess, "false": ErrNoAccess, nil: ErrNoAccess} {
+		checkToken(t, signToken(t, provider, jwt.MapClaims{"email": "lee@north.example", "email_verified": isVerified}), expected, authenticator)
+	}
+}

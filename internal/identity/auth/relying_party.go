@@ -44,10 +44,6 @@ func (p *RelyingParty) FinishSignIn(ctx context.Context, signIn SignIn, state, c
 	if err := token.Claims(&claims); err != nil {
 		return Person{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
-	// Some providers let a person enter any address.
-	if p.issuer.SubjectClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
-		return Person{}, fmt.Errorf("%w: claim \"email_verified\" is not true; verify the address, or choose another subject_claim", ErrNoAccess)
-	}
 	var person Person
 	if names := slices.Concat(claims.listIdentifiers("name"), claims.listIdentifiers("preferred_username"), claims.listIdentifiers("email")); len(names) > 0 {
 		person.Name = names[0]

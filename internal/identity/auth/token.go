@@ -73,7 +73,15 @@ type Session struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// aliases holds the requester under each of a JWT's identifyingClaims.
 	aliases []string
+	// earlierNames holds those of aliases that another subject_claim, or none, would have made the requester.
+	earlierNames []string
 }
+
+// IsFromProvider reports whether the token is a JWT, which the registry does not list.
+func (s *Session) IsFromProvider() bool { return len(s.aliases) > 0 }
+
+// ListEarlierNames returns the other names under which the holder of a JWT may have been a requester.
+func (s *Session) ListEarlierNames() []string { return s.earlierNames }
 
 // ListNames returns every HOSPITAL/SUBJECT by which the token names its holder.
 func (s *Session) ListNames() []string { return append([]string{s.Requester()}, s.aliases...) }

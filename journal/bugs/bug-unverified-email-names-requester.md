@@ -1,0 +1,11 @@
+# An unverified address named a requester
+
+**Found by** a model tester, who read the code. With `subject_claim = "email"`, the API accepted a token whose `email_verified` was false. A person who can enter any address could act as a colleague, or get new limits at will.
+
+**Cause.** Only the officer's page checked the claim.
+
+**Fix.** `selectSubject`, which both use, checks it.
+
+**Test.** `TestEmailNamesThePersonOnlyIfVerified`.
+
+**Cost.** A provider that omits the claim needs another `subject_claim`.
