@@ -1,9 +1,7 @@
 package web
 
 import (
-	"fmt"
 	"net/http/httptest"
-	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
@@ -26,14 +24,7 @@ func TestListOutlastsAnExpiredSignInWithARealProvider(t *testing.T) {
 	b := openTab(t, publicURL+"/#board")
 	b.click(".issuers a")
 	b.waitForText("#account", glewlwyd.Username)
-
-	gate := c.holdRequests(consultationsPath)
-	b.askList(lungList + strings.Repeat("A,PAAD,\n", 20))
-	gate.waitForRequest()
-	// A token with a short lifetime could expire before the list starts. The held requests keep the valid one.
-	b.evaluate(fmt.Sprintf(`sessionStorage.setItem("oncopool.token", %q)`, c.issueExpiredToken()))
-	gate.releaseRequests()
-	b.waitForText(".sign-in [role=alert]", "expired")
+	c.expireSignInDuringList(b)
 	b.click(".issuers a") // leaves the page for the provider
 	b.waitForText("#board-status", "21 of 21 patients answered")
 	queryIDs := map[string]bool{}

@@ -131,14 +131,19 @@ func TestNotesOfUnprintedRowsArePrintedAndAxisLabelsDoNotOverlap(t *testing.T) {
 	}
 }
 
-func TestListKeepsItsRowsWhenTheSignInExpires(t *testing.T) {
-	c, b := openForm(t, "board")
+// expireSignInDuringList asks a list of 21 rows, and replaces the token by an expired one while the first rows are in flight.
+func (c *testCoordinator) expireSignInDuringList(b *tab) {
 	gate := c.holdRequests(consultationsPath)
 	b.askList(lungList + strings.Repeat("A,PAAD,\n", 20))
 	gate.waitForRequest()
 	b.evaluate(fmt.Sprintf(`sessionStorage.setItem("oncopool.token", %q)`, c.issueExpiredToken()))
 	gate.releaseRequests()
 	b.waitForText(".sign-in [role=alert]", "expired")
+}
+
+func TestListKeepsItsRowsWhenTheSignInExpires(t *testing.T) {
+	c, b := openForm(t, "board")
+	c.expireSignInDuringList(b)
 	b.fillInput("#token", c.issueToken(auth.RoleClinician))
 	b.waitForText("#board-status", "21 of 21 patients answered")
 	queryIDs := map[string]bool{}
