@@ -77,6 +77,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	states := map[*coordinator]attemptState{}
 	var attemptCount, pendingCount, refusalCount, overloadCount int
 	var lastFailure error
+	var isLastAttempt bool
 	initialSuccessCount := c.countSuccesses(r.kind)
 	// watched is the coordinator of the latest attempt while that is pending.
 	var watched *coordinator
@@ -141,13 +142,14 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				result.target.successCounts[r.kind].Add(1)
 				c.recordLatencies(r, result.progress)
 				c.hedgeBudget.recordSuccess()
+				if r.kind == kindSubmission {
+					c.latencies.overload.recordSuccess()
+				}
 				return &Response{Body: result.Body, URL: result.URL, AttemptCount: attemptCount, ServerTiming: result.ServerTiming}, nil
 			}
 			if ctx.Err() != nil {
 				continue // the attempt was canceled, which says nothing about its coordinator
 			}
-			result.target.suspectedAt.Store(new(time.Now()))
-			result.target.failedAt.Store(new(time.Now()))
 			lastFailure = result.Err
 			state := attemptState{number: states[result.target].number}
 			delay := computeRetryDelay(attemptCount - pendingCount)
@@ -158,16 +160,22 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				if refusalCount >= immediateRetryCount {
 					delay = max(delay, problem.RetryAfter/2)
 				}
-				if problem.isOverload {
-					if c.isOverloaded() {
+				if overload := &c.latencies.overload; problem.isOverload {
+					if overload.isOverloaded() {
 						delay = max(delay, problem.RetryAfter)
 					}
 					overloadCount++
-					if overloadCount >= immediateRetryCount {
-						c.latencies.overloadedAt.Store(new(time.Now()))
-					}
+					isLastAttempt = !overload.recordRefusal(overloadCount) || isLastAttempt
 				}
 			}
+			if isLastAttempt && pendingCount == 0 {
+				return nil, newUnavailableError(r, attemptCount, lastFailure)
+			} else if isLastAttempt {
+				timer.Stop()
+				continue // without suspicion, because the next call costs least where the client has a connection and a lease
+			}
+			result.target.suspectedAt.Store(new(time.Now()))
+			result.target.failedAt.Store(new(time.Now()))
 			states[result.target] = state
 			timer.Reset(delay)
 		case <-ctx.Done():

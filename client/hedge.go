@@ -78,14 +78,7 @@ func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 // latencies is what a client and those derived from it have measured.
 type latencies struct {
 	acknowledgement, submission, read latencyEstimator
-	// overloadedAt is when a call last got its second refusal with OverloadHeader, and nil before that.
-	overloadedAt atomic.Pointer[time.Time]
-}
-
-// isOverloaded reports whether recent refusals suggest an overload. A hedge of a slow attempt would then only take another query's turn.
-func (c *Client) isOverloaded() bool {
-	overloadedAt := c.latencies.overloadedAt.Load()
-	return overloadedAt != nil && time.Since(*overloadedAt) < MaxTimeout
+	overload                          overloadTracker
 }
 
 // progress follows one attempt. A submission asks for "100 Continue", which a running coordinator sends at once.
@@ -177,7 +170,7 @@ func (c *Client) computeLoadWait(p *progress, hasCompletedCalls bool) (wait time
 	if heartbeat == HeartbeatReady {
 		wait = min(wait, readyHedgeDelay-elapsed)
 	}
-	if heartbeat == HeartbeatOverloaded || c.isOverloaded() {
+	if heartbeat == HeartbeatOverloaded || c.latencies.overload.isOverloaded() {
 		wait = max(wait, p.getSilenceWait())
 	}
 	return wait

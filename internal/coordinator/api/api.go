@@ -80,6 +80,7 @@ type server struct {
 	// queryPaths are those of the operations that ask the sites.
 	queryPaths  []string
 	lastRefusal atomic.Pointer[encodedRefusal]
+	backlog     backlogDetector
 }
 
 // Handler serves /v1/, /auth/ and /openapi*.

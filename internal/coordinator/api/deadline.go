@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	"tolvera.example/oncopool/client"
@@ -19,6 +20,12 @@ func AddConnToContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
+// getConn returns nil for a request that another coordinator has forwarded.
+func getConn(request *http.Request) net.Conn {
+	conn, _ := request.Context().Value(connKey{}).(net.Conn)
+	return conn
+}
+
 // getStartTime returns when the timeout began of a request whose body has been read.
 // It includes the time in the socket, and a request whose client has left has no time.
 func (c *caller) getStartTime() time.Time {
@@ -26,8 +33,7 @@ func (c *caller) getStartTime() time.Time {
 		return c.receivedAt
 	}
 	now := time.Now()
-	conn, _ := c.request.Context().Value(connKey{}).(net.Conn)
-	idleTime, isClosed := transport.GetIdleTime(conn)
+	idleTime, isClosed := transport.GetIdleTime(getConn(c.request))
 	if isClosed {
 		idleTime = client.MaxTimeout
 	}

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // encodedRefusal is the response to every query that is refused for cause.
@@ -26,6 +28,9 @@ func (s *server) refuseExcessQuery(w http.ResponseWriter, request *http.Request)
 		return false
 	}
 	err := s.Backend.CheckCapacity()
+	if delay, isClosed := transport.GetIdleTime(getConn(request)); s.backlog.recordQuery(delay, time.Now()) || isClosed && s.IsOverloaded != nil && s.IsOverloaded() {
+		err = errBacklog
+	}
 	if err == nil {
 		return false
 	}
