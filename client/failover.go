@@ -75,9 +75,9 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	defer cancel()
 	results := make(chan attemptResult, maxConcurrentAttempts)
 	states := map[*coordinator]attemptState{}
-	var attemptCount, pendingCount, refusalCount, overloadCount int
-	var lastFailure error
+	var attemptCount, pendingCount, refusalCount, overloadCount, sustainedCount int
 	var isLastAttempt bool
+	var lastFailure error
 	initialSuccessCount := c.countSuccesses(r.kind)
 	// watched is the coordinator of the latest attempt while that is pending.
 	var watched *coordinator
@@ -142,40 +142,47 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				result.target.successCounts[r.kind].Add(1)
 				c.recordLatencies(r, result.progress)
 				c.hedgeBudget.recordSuccess()
-				if r.kind == kindSubmission {
-					c.latencies.overload.recordSuccess()
-				}
 				return &Response{Body: result.Body, URL: result.URL, AttemptCount: attemptCount, ServerTiming: result.ServerTiming}, nil
 			}
 			if ctx.Err() != nil {
 				continue // the attempt was canceled, which says nothing about its coordinator
 			}
 			lastFailure = result.Err
+			problem, isProblem := errors.AsType[*Problem](result.Err)
+			if isProblem && problem.isSustained {
+				sustainedCount++
+				isLastAttempt = isLastAttempt || c.confirmSustainedOverload(sustainedCount)
+			}
+			if isLastAttempt {
+				if timer.Stop(); pendingCount == 0 {
+					return nil, newUnavailableError(r, attemptCount, lastFailure)
+				}
+				continue
+			}
+			// In a sustained overload, the next call costs least where the client has a connection and a lease.
+			if !isProblem || !problem.isSustained {
+				result.target.suspectedAt.Store(new(time.Now()))
+			}
+			result.target.failedAt.Store(new(time.Now()))
 			state := attemptState{number: states[result.target].number}
 			delay := computeRetryDelay(attemptCount - pendingCount)
-			if problem, ok := errors.AsType[*Problem](result.Err); ok {
+			if isProblem {
 				state.retryAt = time.Now().Add(problem.RetryAfter)
 				// A client with few calls cannot see an overload in the retry budget, but two refusals suggest one.
 				refusalCount++
-				if refusalCount >= immediateRetryCount {
+				if refusalCount >= immediateRetryCount && !problem.isSustained {
 					delay = max(delay, problem.RetryAfter/2)
 				}
-				if overload := &c.latencies.overload; problem.isOverload {
-					if overload.isOverloaded() {
+				if problem.isOverload {
+					if c.isOverloaded() && !problem.isSustained {
 						delay = max(delay, problem.RetryAfter)
 					}
 					overloadCount++
-					isLastAttempt = !overload.recordRefusal(overloadCount) || isLastAttempt
+					if overloadCount >= immediateRetryCount {
+						c.latencies.overloadedAt.Store(new(time.Now()))
+					}
 				}
 			}
-			if isLastAttempt && pendingCount == 0 {
-				return nil, newUnavailableError(r, attemptCount, lastFailure)
-			} else if isLastAttempt {
-				timer.Stop()
-				continue // without suspicion, because the next call costs least where the client has a connection and a lease
-			}
-			result.target.suspectedAt.Store(new(time.Now()))
-			result.target.failedAt.Store(new(time.Now()))
 			states[result.target] = state
 			timer.Reset(delay)
 		case <-ctx.Done():
@@ -188,6 +195,16 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			return nil, newUnavailableError(r, attemptCount, lastFailure)
 		}
 	}
+}
+
+// confirmSustainedOverload follows a call's refusal with OverloadSustained, which is its refusalCount-th.
+// It reports whether this call or a recent one has had two, so that the cause is not one coordinator's.
+func (c *Client) confirmSustainedOverload(refusalCount int) bool {
+	if refusalCount >= immediateRetryCount {
+		c.latencies.sustainedAt.Store(new(time.Now()))
+	}
+	c.latencies.overloadedAt.Store(new(time.Now()))
+	return isRecent(c.latencies.sustainedAt.Load())
 }
 
 func (c *Client) countSuccesses(kind requestKind) (successCount uint64) {

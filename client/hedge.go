@@ -78,7 +78,18 @@ func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 // latencies is what a client and those derived from it have measured.
 type latencies struct {
 	acknowledgement, submission, read latencyEstimator
-	overload                          overloadTracker
+	// overloadedAt is when a call last got its second refusal with OverloadHeader, and nil before that.
+	// sustainedAt is the same for the refusals with OverloadSustained.
+	overloadedAt, sustainedAt atomic.Pointer[time.Time]
+}
+
+// isOverloaded reports whether recent refusals suggest an overload. A hedge of a slow attempt would then only take another query's turn.
+func (c *Client) isOverloaded() bool {
+	return isRecent(c.latencies.overloadedAt.Load())
+}
+
+func isRecent(eventTime *time.Time) bool {
+	return eventTime != nil && time.Since(*eventTime) < MaxTimeout
 }
 
 // progress follows one attempt. A submission asks for "100 Continue", which a running coordinator sends at once.
@@ -170,7 +181,7 @@ func (c *Client) computeLoadWait(p *progress, hasCompletedCalls bool) (wait time
 	if heartbeat == HeartbeatReady {
 		wait = min(wait, readyHedgeDelay-elapsed)
 	}
-	if heartbeat == HeartbeatOverloaded || c.latencies.overload.isOverloaded() {
+	if heartbeat == HeartbeatOverloaded || c.isOverloaded() {
 		wait = max(wait, p.getSilenceWait())
 	}
 	return wait

@@ -22,6 +22,7 @@ type pipeServer struct {
 	net.Listener
 	conns                                                           chan net.Conn
 	isPaused, isLinkSlow, isRefusing, sendsHeartbeats, isOverloaded atomic.Bool
+	isSustained                                                     atomic.Bool
 	latency, queryCount, signInCount                                atomic.Int64
 }
 
@@ -47,6 +48,10 @@ func (s *pipeServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.isRefusing.Load() {
 		w.Header().Set("Retry-After", "1")
 		w.Header().Set(client.OverloadHeader, "1")
+		if s.isSustained.Load() {
+			w.Header().Set("Retry-After", "4")
+			w.Header().Set(client.OverloadHeader, client.OverloadSustained)
+		}
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
@@ -237,6 +242,33 @@ func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
 		}
 		if attemptCount, _ := countAttempts(false); attemptCount < 3 {
 			t.Errorf("a call to silent coordinators made %d attempts, expected at least 3", attemptCount)
+		}
+	})
+}
+
+func TestSustainedOverloadOfTwoCoordinatorsEndsTheRetries(t *testing.T) {
+	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
+		// submitQuery returns the result, and the requests that each coordinator has got by a second later. A probe counts too.
+		submitQuery := func(overloadedCount int) string {
+			for index, server := range servers {
+				server.isRefusing.Store(index < overloadedCount)
+				server.isSustained.Store(true)
+			}
+			_, err := apiClient.Submit(t.Context(), client.Query{})
+			time.Sleep(1100 * time.Millisecond)
+			result := fmt.Sprint(err == nil, " ")
+			for _, server := range servers {
+				result += fmt.Sprint(server.queryCount.Swap(0) + server.signInCount.Swap(0))
+			}
+			return result
+		}
+		for index, test := range []struct {
+			overloadedCount int
+			expected        string
+		}{{1, "true 10001000"}, {8, "false 10001000"}, {8, "false 10000000"}, {0, "true 10000000"}, {1, "true 10001000"}} {
+			if actual := submitQuery(test.overloadedCount); actual != test.expected {
+				t.Errorf("call %d with %d overloaded coordinators gave %q, expected %q", index, test.overloadedCount, actual, test.expected)
+			}
 		}
 	})
 }

@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// OverloadHeader marks the refusal of a query for which the coordinator had no capacity.
-const OverloadHeader = "Oncopool-Overload"
+const (
+	// OverloadHeader marks the refusal of a query for which the coordinator had no capacity.
+	OverloadHeader = "Oncopool-Overload"
+	// OverloadSustained is its value once the coordinator has refused most queries for longer than a burst lasts.
+	OverloadSustained = "sustained"
+)
 
 // Problem is an RFC 9457 error response. Find it with errors.As.
 type Problem struct { //nolint:errname // the RFC's term, and the name of its OpenAPI schema
@@ -20,8 +24,8 @@ type Problem struct { //nolint:errname // the RFC's term, and the name of its Op
 	Errors []FieldProblem `json:"errors,omitempty"`
 	// RetryAfter is the value of the Retry-After header.
 	RetryAfter time.Duration `json:"-"`
-	// isOverload is set if the response has OverloadHeader.
-	isOverload bool
+	// isOverload is set if the response has OverloadHeader, and isSustained if that is OverloadSustained.
+	isOverload, isSustained bool
 }
 
 // FieldProblem is one invalid field of a request.
@@ -43,7 +47,8 @@ func parseProblem(response *http.Response, body []byte) *Problem {
 		problem = &Problem{Title: http.StatusText(response.StatusCode)}
 		problem.Detail = strconv.Quote(strings.TrimSpace(string(body[:min(len(body), 200)])))
 	}
-	problem.Status, problem.isOverload = response.StatusCode, response.Header.Get(OverloadHeader) != ""
+	overload := response.Header.Get(OverloadHeader)
+	problem.Status, problem.isOverload, problem.isSustained = response.StatusCode, overload != "", overload == OverloadSustained
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
 	}

@@ -80,7 +80,8 @@ type server struct {
 	// queryPaths are those of the operations that ask the sites.
 	queryPaths  []string
 	lastRefusal atomic.Pointer[encodedRefusal]
-	backlog     backlogDetector
+	// delayedQueries follows those that waited in their sockets, and excessQueries those that were refused for overload.
+	delayedQueries, excessQueries majorityTracker
 }
 
 // Handler serves /v1/, /auth/ and /openapi*.

@@ -40,3 +40,23 @@ func TestTimeInTheSocketCountsAgainstAForwardedRequest(t *testing.T) {
 		t.Errorf("the request of a closed connection has the age %v", age)
 	}
 }
+
+func TestQueriesThatKeepWaitingInTheirSocketsAreRefused(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	sender := require.Value(net.Dial("tcp", listener.Addr().String()))
+	defer sender.Close()
+	accepted := require.Value(listener.Accept())
+	defer accepted.Close()
+	require.Value(sender.Write([]byte("request")))
+	for range 1000 {
+		response := httptest.NewRecorder()
+		f.handlers[0].ServeHTTP(response, httptest.NewRequestWithContext(AddConnToContext(t.Context(), accepted), "POST", "/v1/queries", nil))
+		if response.Header().Get(client.OverloadHeader) == client.OverloadSustained {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Error("no query was refused after 10 s in the socket")
+}

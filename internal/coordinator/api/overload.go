@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -14,12 +15,50 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
+// See journal/sustained-overload.md.
+const (
+	// maxSocketDelay is the time after which the Go client hedges a query without an acknowledgement.
+	maxSocketDelay = 100 * time.Millisecond
+	// minBacklogDuration exceeds the time that it takes to read the queries which a short pause has delayed.
+	minBacklogDuration = 300 * time.Millisecond
+	// minSustainedDuration exceeds that of a burst and its first retries.
+	minSustainedDuration = 1500 * time.Millisecond
+)
+
+var errBacklog = fmt.Errorf("%w: most queries wait over %v for this coordinator to read them", backend.ErrOverloaded, maxSocketDelay)
+
 // encodedRefusal is the response to every query that is refused for cause.
 type encodedRefusal struct {
-	cause  string
-	status int
-	header http.Header
-	body   []byte
+	cause       string
+	isSustained bool
+	status      int
+	header      http.Header
+	body        []byte
+}
+
+// checkCapacity returns the error with which to refuse a query that has waited socketDelay to be read, or nil.
+// The backend cannot see a standing queue in the sockets: the clients of those queries hedge and cancel them, and so return their credit.
+func (s *server) checkCapacity(socketDelay time.Duration) (isSustained bool, err error) {
+	now := time.Now()
+	isBacklog := s.delayedQueries.recordQuery(socketDelay > maxSocketDelay, now) >= minBacklogDuration
+	if err = errBacklog; !isBacklog {
+		err = s.Backend.CheckCapacity()
+	}
+	return s.excessQueries.recordQuery(errors.Is(err, backend.ErrOverloaded), now) >= minSustainedDuration || isBacklog, err
+}
+
+func (s *server) encodeRefusal(cause error, isSustained bool) *encodedRefusal {
+	response, overload := s.convertError(cause), "1"
+	if isSustained { // A retry within the same call would only take processor time from the answers.
+		response.RetryAfter, overload = client.MaxTimeout+unavailableRetryDelay, client.OverloadSustained
+	}
+	refusal := &encodedRefusal{cause: cause.Error(), isSustained: isSustained, status: response.Status, header: response.GetHeaders()}
+	refusal.header.Set("Content-Type", problemContentType)
+	if errors.Is(cause, backend.ErrOverloaded) {
+		refusal.header.Set(client.OverloadHeader, overload)
+	}
+	refusal.body, _ = json.Marshal(response) // a problem has only strings and numbers
+	return refusal
 }
 
 // refuseExcessQuery responds to a query that the backend would refuse, before routing, authentication and parsing.
@@ -27,22 +66,14 @@ func (s *server) refuseExcessQuery(w http.ResponseWriter, request *http.Request)
 	if request.Method != http.MethodPost || !slices.Contains(s.queryPaths, request.URL.Path) {
 		return false
 	}
-	err := s.Backend.CheckCapacity()
-	if delay, isClosed := transport.GetIdleTime(getConn(request)); s.backlog.recordQuery(delay, time.Now()) || isClosed && s.IsOverloaded != nil && s.IsOverloaded() {
-		err = errBacklog
-	}
+	socketDelay, _ := transport.GetIdleTime(getConn(request))
+	isSustained, err := s.checkCapacity(socketDelay)
 	if err == nil {
 		return false
 	}
 	refusal := s.lastRefusal.Load()
-	if refusal == nil || refusal.cause != err.Error() {
-		response := s.convertError(err)
-		refusal = &encodedRefusal{cause: err.Error(), status: response.Status, header: response.GetHeaders()}
-		refusal.header.Set("Content-Type", problemContentType)
-		if errors.Is(err, backend.ErrOverloaded) {
-			refusal.header.Set(client.OverloadHeader, "1")
-		}
-		refusal.body, _ = json.Marshal(response) // a problem has only strings and numbers
+	if refusal == nil || refusal.cause != err.Error() || refusal.isSustained != isSustained {
+		refusal = s.encodeRefusal(err, isSustained)
 		s.lastRefusal.Store(refusal)
 	}
 	// With "Expect: 100-continue", an unread body would close the connection, and each retry would cost a TLS handshake.
