@@ -109,6 +109,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A running site that the store keeps from attaching](slow-attach.md) | current |
 | [A third of the sites restart together](mass-restart.md) | current |
 | [What the slowest queries and consultations wait for](narrow-profiles.md) | current |
+| [Why over 1% of the consultations wait until the deadline](consultation-waits.md) | current |
 | [Rounds of a large network](large-rounds.md) | current |
 | [One round interval, and routes around slow machines](common-rounds.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
@@ -116,6 +117,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A backlog that fed itself](saturation.md) | current |
 | [Refusing early](early-refusal.md) | current |
 | [The collapse of a cold overload](cold-overload.md) | current |
+| [An overload that its clients sustain](sustained-overload.md) | current |
 | [Unary gRPC and NATS request-many as the transport](transport-alternatives.md) | current |
 | [When a gather closes](closing-rule.md) | superseded by [missing-sites](missing-sites.md) |
 | [Overload, and when a gather is fair](overload.md) | superseded by [load-control](load-control.md) |

@@ -66,4 +66,4 @@ The speed work is not the cause. f34d8ada alternated with e06f9958 on cold clust
 | f34d8ada | 7, 0, 11 | 281, 271, 276 | 2,049, 2,049, 2,050 | 73, 67, 71 |
 | e06f9958 | 4, 0, 5 | 261, 253, 259 | 2,049, 2,049, 2,047 | 67, 59, 63 |
 
-So the tail came with method 5 and network version 5. Only 6 to 12 of the 4,000 exact answers closed at the deadline, so most of these waits should be those of a broader query or another endpoint. Which rule makes them wait was not examined.
+So the tail came with method 5 and network version 5. Only 6 to 12 of the 4,000 exact answers closed at the deadline, so most of these waits should be those of a broader query or another endpoint. A [replay](consultation-waits.md) found the rule.

@@ -20,4 +20,6 @@ The tester's script passed once before that change and twice after it. Its resul
 **No gain is shown.** At a fixed 90 calls a second, 19 and 36% of the calls failed before the change, with 1.5 and 1.8 attempts each. After it, 94, 0 and 97% failed, with 3.1, 1.1 and 3.3 attempts.
 The host took between 0 and 54% of the processors during those runs, so they compare nothing. At 20 calls a second directly after an overload, none failed with either client (one run each).
 
-**Open.** By the code, coordinators that get too little CPU to send a heartbeat look lost, and leaving a silent one takes no token. That would explain the three attempts, but was not traced.
+A [later comparison](../sustained-overload.md#the-python-client) shows their gain.
+
+By the code, coordinators that get too little CPU to send a heartbeat look lost, and leaving a silent one takes no token. That would explain the three attempts, but was not traced.

@@ -1,0 +1,51 @@
+# An overload that its clients sustain
+
+## Problem
+
+40 sites, 8 coordinators and 3 store nodes shared one core, and answered about 480 queries a second. The clients had five other cores, and sent 1,400 a second.
+2,000 Go clients then got 0 to 10 answers a second, and calls still failed 6.5 s after the end. A plain client got 75 to 85% of the capacity.
+
+## Cause
+
+A saturated coordinator reads a query after more than 100 ms. The client hedges it, cancels it after 600 ms, and tries the next coordinator, each time on a new connection: about six attempts a call.
+Each canceled query returned its credit without a sample, so the window stayed open. The coordinators admitted over three times their capacity, leased quota for it, and finished none.
+The clients' retry budget applies once half of the coordinators have failed within 2 s, which a client with one call a second never sees.
+
+An attempt on a new connection costs about a twelfth of an answer here. So more than about two attempts a call take most of the core, even if all are refused.
+
+## Changes
+
+Each row adds to the one above, unless it says otherwise. Cells are the answers a second from the fifth second on, in single runs of 12 to 20 s. Other programs shared the host, and one build's results varied by a factor of two.
+
+| change | Go clients | plain client | Go: last slow or failed call after the end |
+|---|---|---|---|
+| before | 0, 10 | 362, 402 | over 6.5 s |
+| A coordinator refuses a query that waited over 100 ms in its socket, once most have for 300 ms | 48 | | 3 s |
+| Each client stops its retries once its refusals have outnumbered its successes for 3 s; not kept | 200 | | 1.6 s |
+| Instead, a coordinator that has refused most queries for 1.5 s says `sustained`, with `Retry-After: 3` | 201 | 249 to 365 | 0.2 s |
+| `Retry-After: 4` | 233 | 543 | 1 s |
+| **A backlog is sustained at once, and such a refusal makes no coordinator suspect** | 341, 153, 239 | | 0.1 to 0.3 s |
+| Only the coordinator's part of that, with the earlier Go client | 51, 14 | | 0.7 to 2.9 s |
+| The window's limit to the throughput, also in a network that is not busy; not kept | 201 | | 0.4 s |
+
+The client's own estimate is the commit "Prototype a client that stops its retries in a sustained overload". A client with few calls took 10 s to learn what the coordinator knows, and other clients learned nothing.
+With `Retry-After: 3`, the plain client tried again 0.25 s before its timeout. Those queries were admitted and abandoned.
+
+Holding a refusal, to slow a client that ignores `Retry-After`, was not built. It would also delay the failover from one starved coordinator.
+
+## The Python client
+
+Its rules for overload had [shown no gain](bugs/bug-python-hedges-sustain-overload.md#overload-reports). 200 clients sent 1,300 calls a second for 10 s to the changed coordinators:
+
+| client | attempts a call | answers a second |
+|---|---|---|
+| without those rules; it filled its five cores | 2.85 | 254 |
+| **with them** | 1.30 | 375, and over 490 from the sixth second |
+| with the Go client's rule for `sustained`, instead of them or beside them | 1.23, 1.29 | 207, 197 |
+
+So the rules stay, and it needs no further one: they already make it wait for `Retry-After`.
+
+## What is left
+
+The first four or five seconds answer little, above all for Go clients. Eight entries start with a second of this network's work, and double that before the first slow sample.
+The hedges of those seconds starve the coordinators until they take themselves for cut off.
