@@ -31,6 +31,8 @@ Each row adds to the one above, unless it says otherwise. Cells are the answers 
 The client's own estimate is the commit "Prototype a client that stops its retries in a sustained overload". A client with few calls took 10 s to learn what the coordinator knows, and other clients learned nothing.
 With `Retry-After: 3`, the plain client tried again 0.25 s before its timeout. Those queries were admitted and abandoned.
 
+The rule in those rows would also have refused the end of one large burst. It now counts only the queries that arrive 200 ms or more after the first delayed one was read.
+
 Holding a refusal, to slow a client that ignores `Retry-After`, was not built. It would also delay the failover from one starved coordinator.
 
 ## The Python client

@@ -49,14 +49,16 @@ func TestQueriesThatKeepWaitingInTheirSocketsAreRefused(t *testing.T) {
 	defer sender.Close()
 	accepted := require.Value(listener.Accept())
 	defer accepted.Close()
-	require.Value(sender.Write([]byte("request")))
-	for range 1000 {
-		response := httptest.NewRecorder()
-		f.handlers[0].ServeHTTP(response, httptest.NewRequestWithContext(AddConnToContext(t.Context(), accepted), "POST", "/v1/queries", nil))
-		if response.Header().Get(client.OverloadHeader) == client.OverloadSustained {
-			return
+	for range 100 {
+		require.Value(sender.Write([]byte("request")))
+		time.Sleep(2 * maxSocketDelay)
+		for range minLead {
+			response := httptest.NewRecorder()
+			f.handlers[0].ServeHTTP(response, httptest.NewRequestWithContext(AddConnToContext(t.Context(), accepted), "POST", "/v1/queries", nil))
+			if response.Header().Get(client.OverloadHeader) == client.OverloadSustained {
+				return
+			}
 		}
-		time.Sleep(10 * time.Millisecond)
 	}
-	t.Error("no query was refused after 10 s in the socket")
+	t.Error("no query was refused in 20 s")
 }

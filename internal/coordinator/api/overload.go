@@ -19,8 +19,8 @@ import (
 const (
 	// maxSocketDelay is the time after which the Go client hedges a query without an acknowledgement.
 	maxSocketDelay = 100 * time.Millisecond
-	// minBacklogDuration exceeds the time that it takes to read the queries which a short pause has delayed.
-	minBacklogDuration = 300 * time.Millisecond
+	// minBacklogDuration is for how long most queries must have been delayed when one arrives. Those of a burst or a pause arrive earlier.
+	minBacklogDuration = 200 * time.Millisecond
 	// minSustainedDuration exceeds that of a burst and its first retries.
 	minSustainedDuration = 1500 * time.Millisecond
 )
@@ -40,7 +40,7 @@ type encodedRefusal struct {
 // The backend cannot see a standing queue in the sockets: the clients of those queries hedge and cancel them, and so return their credit.
 func (s *server) checkCapacity(socketDelay time.Duration) (isSustained bool, err error) {
 	now := time.Now()
-	isBacklog := s.delayedQueries.recordQuery(socketDelay > maxSocketDelay, now) >= minBacklogDuration
+	isBacklog := s.delayedQueries.recordQuery(socketDelay > maxSocketDelay, now)-socketDelay >= minBacklogDuration
 	if err = errBacklog; !isBacklog {
 		err = s.Backend.CheckCapacity()
 	}

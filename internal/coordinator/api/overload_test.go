@@ -60,10 +60,14 @@ func TestOnlyAStandingQueueInTheSocketsIsRefused(t *testing.T) {
 			return refusedCount
 		}
 		const delay = 2 * maxSocketDelay
-		require.Equal(t, countRefusals(200, time.Millisecond, delay), 0) // after a pause
+		var burstDelays []time.Duration
+		for index := range 750 {
+			burstDelays = append(burstDelays, time.Duration(index)*time.Millisecond)
+		}
+		require.Equal(t, countRefusals(len(burstDelays), time.Millisecond, burstDelays...), 0)
 		require.Equal(t, countRefusals(100, 10*time.Millisecond, 0), 0)
 		require.Equal(t, countRefusals(1000, 10*time.Millisecond, 0, 0, delay), 0)
-		require.Equal(t, countRefusals(100, 10*time.Millisecond, delay), 70)
+		require.Equal(t, countRefusals(100, 10*time.Millisecond, delay), 60)
 		require.Equal(t, countRefusals(1, 0, 0), 0)
 	})
 }
