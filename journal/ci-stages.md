@@ -44,7 +44,7 @@ The first whole run in stages took 28 minutes and about 12,700 CPU-seconds, on a
 It failed only in a new test of the Python client, whose remembered overload of 3 s ended within milliseconds of a call's timeout of 3 s.
 Its longest step waited 6 minutes for one test of random board lists, which has one goroutine and takes 14 s without the race detector. It now runs only without it.
 
-A model tester read the changed tests, and found these less strict: those that lost the race detector; the store's `awaitReady`, after which no test cuts the power before the end of a recovery is synced;
+A model tester read the changed tests, and found these less strict: those that lost the race detector; the store's `awaitReady`, after which no test cut the power before the end of a recovery was synced (`TestPowerLossBeforeARecoveryIsSynced` and `TestPowerLossBeforeAColdStartIsSynced` now do, and the first fails if a reply does not wait for that fsync);
 a polling client whose clock omits the pauses of the test's process; three store tests on real directories, which drop no unsynced write; and `TestRowsResponseHasABoundedSize`, which no longer bounds a time.
 The coordinator's tests have no such waste. A fifth of their time is TLS handshakes.
 
