@@ -76,7 +76,7 @@ func startChangedCluster(t *testing.T, nodeCount, rolledBackCount int, memberInd
 	rollBack := c.snapshotDisks(c.nodes[:rolledBackCount]...)
 	require.NoError(t, c.setMembers(testTimeout, memberIndexes...))
 	c.putOnce("later")
-	last := c.nodes[nodeCount-1]
+	last := c.nodes[slices.Max(memberIndexes)]
 	require.WaitUntil(t, testTimeout, "the last node holds the value", func() bool { return last.database.Get([]byte("hvlater")) != nil })
 	last.database.sync()
 	c.stop(c.nodes...)
@@ -148,6 +148,28 @@ func TestRemovedMembersAreReplacedInTurn(t *testing.T) {
 	c.awaitReady(c.nodes[2:]...)
 }
 
+func TestRestoredStoreSkipsAMemberThatWasReplacedSince(t *testing.T) {
+	t.Parallel()
+	// Nodes 0 to 2 are the members in the backups. Node 3 replaced node 2, and node 4 replaced node 3.
+	c := startChangedCluster(t, 5, 2, 0, 1, 3)
+	c.markRestored(c.nodes[:2]...)
+	listed := []transport.Peer{c.peers[0], c.peers[1], c.peers[4]}
+	c.wipe(c.nodes[4])
+	for _, node := range c.nodes {
+		node.options.Nodes = listed
+	}
+	c.start(c.nodes[0], c.nodes[1], c.nodes[4])
+	c.awaitReady(c.nodes[:2]...)
+	change := reconfigure.Change{
+		Endpoint: c.newEndpoint(transport.RoleOperator, "operator"), Nodes: listed, Members: []string{"store-0", "store-1", "store-3"}, ReportProgress: func(string) {},
+	}
+	require.ErrorContains(t, change.Run(c.newContext(testTimeout)), "name the node that has replaced it")
+	change.Members = listNames(listed)
+	require.NoError(t, change.Run(c.newContext(testTimeout)))
+	c.stop(c.nodes[0])
+	c.expectSaved("earlier")
+}
+
 func TestReturnOfAbandonedMemberReportsTheLossOnce(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestored ", isRestored), func(t *testing.T) {
@@ -202,6 +224,22 @@ func TestRestoreWaitsForALaterMember(t *testing.T) {
 	c.expectUnavailable("later")
 	c.start(c.nodes[3:]...)
 	c.expectSaved("later")
+}
+
+// The running nodes have the same disks and messages as in TestRestoreWaitsForALaterMember, where they must wait.
+func TestKnownIssueColdStartWaitsForANodeThatNeverStarted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.stop(c.nodes...)
+	c.addUnreachableNodes(1)
+	c.start(c.nodes[:3]...)
+	var isReady bool
+	require.WaitUntil(t, testTimeout, "the node is ready or names the listed node", func() bool {
+		err := c.nodes[0].CheckReady()
+		isReady = err == nil
+		return isReady || strings.Contains(fmt.Sprint(err), "--recover-without store-3")
+	})
+	require.KnownIssue(t, isReady, true, false)
 }
 
 func TestAbsentNodeAddsItsAnswersAfterARestore(t *testing.T) {

@@ -52,7 +52,7 @@ func (c Change) Run(ctx context.Context) error {
 		if index := slices.IndexFunc(c.Nodes, func(node transport.Peer) bool { return node.Name == name }); index >= 0 {
 			links, addresses[name] = append(links, c.Endpoint.StartLink(ctx, c.Nodes[index], nil)), c.Nodes[index].Address
 		} else if !slices.Contains(current.Members, name) {
-			return fmt.Errorf("the network file lists no store node %q; add it with `oncopool network add-store`", name)
+			return fmt.Errorf("the network file lists no store node %q; add it with `oncopool network add-store`, or name the node that has replaced it", name)
 		}
 	}
 	admitted := current
