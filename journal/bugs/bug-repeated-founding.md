@@ -1,4 +1,4 @@
-# `--recover-without` during a store's first start founds two stores (open)
+# `--recover-without` during a store's first start founds two stores
 
 **Found by** `TestSimulationWithForks`, seeds 85891 and 173677, the only stalls in the first 200,000 schedules, and later 200147.
 
@@ -10,6 +10,7 @@
 found a history that was not linearizable at seed 12. There the first founding serves, all disks go back to before its end, the store is founded again, and one node gets a backup from the first.
 The sessions are related in the same way in both cases. Only the first disk's lack of records differs, and a rule on that would make a new, still empty store adopt such a backup.
 
-**What stays.** The nodes wait and name the other side, and the operator abandons it. The first founding never had a quorum, so nothing is lost.
+**Fix.** The two foundings stay foreign, and the smaller one yields. A node refills once a quorum of initialized peers is foreign, even if they do not vote, provided that
+its log is empty, it is in a first generation in which it knows of no voting quorum, and none of those peers runs on a backup. Such a disk holds nothing, and is kept all the same.
 
-**Test.** `TestKnownIssueRepeatedFoundingWaitsForTheOperator`.
+**Test.** `TestRepeatedFoundingEndsWithOneStore`, with the three seeds.

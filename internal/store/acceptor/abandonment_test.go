@@ -154,3 +154,37 @@ func TestNodeThatStoppedBeforeItsNextPullIsAbandoned(t *testing.T) {
 	s.start(4, s.disks[4])
 	s.expectOnlyAnswersToReturn(t)
 }
+
+func TestHigherMarksOfAnAbandonedMemberHideNoLaterRollback(t *testing.T) {
+	for name, firstNodes := range map[string][]int{"cold start": {0, 1, 2, 3, 4}, "presumption": {0, 1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(100)
+			rollBack := func(disks []*acceptortest.Disk) {
+				for index, disk := range append(disks[:4:4], s.disks[4]) {
+					s.start(index, disk)
+				}
+			}
+			oldDisks := s.snapshotDisks()
+			s.applyFaults("rrrrr")
+			s.recoverAll()
+			for range 3 {
+				s.recoverAmong(s.applyFaults("rrrr-")...)
+			}
+			s.recoverAll()
+			rollBack(oldDisks)
+			s.recoverAmong(0, 1, 2, 3)
+			require.Equal(t, errors.Is(s.tryPull(4, 0), acceptor.ErrForeignHistory), true)
+			s.start(4, acceptortest.NewDisk(nil))
+			s.recoverAll()
+			require.Equal(t, s.getRestoreVersion(0), 1)
+
+			oldDisks = s.snapshotDisks()
+			require.Equal(t, s.accept("later", 1, 0, 1, 2, 3, 4), 5)
+			s.recoverAll()
+			rollBack(oldDisks)
+			require.Equal(t, s.recoverWithReport(protocol.ClientReport{RestoreVersion: 1, IsContinuous: true}, firstNodes...), true)
+			s.recoverAll()
+			require.Equal(t, s.getRestoreVersion(0), 2)
+		})
+	}
+}

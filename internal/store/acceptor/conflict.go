@@ -1,6 +1,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -23,8 +25,7 @@ func (a *Acceptor) replaceRecord(key protocol.Key, previous storedHeader, header
 		header.IsChosen = header.IsChosen || previous.IsChosen
 		return a.storeRecord(key, previous, header, value)
 	}
-	// After a restart during the merge, an entry that follows the value in the log has reported this loss.
-	if previous.IsChosen && !a.isLossReported() && a.getHeader(restoreKey).logIndex < previous.logIndex {
+	if previous.IsChosen && !a.isConflictReported(previous) {
 		a.publishLoss(a.directory.restoreVersion+1, a.listHighWaterMarks())
 	}
 	held := a.decodeContent(key, a.loadContent(key, previous))
@@ -34,6 +35,16 @@ func (a *Acceptor) replaceRecord(key protocol.Key, previous storedHeader, header
 	// The node may not have learned that the value was chosen.
 	a.storeDisplaced(key, previous.Header, held)
 	return a.storeRecord(key, previous, header, value)
+}
+
+// isConflictReported reports whether kv.RestoreKey already stands for the rollback that has contradicted held, also after a restart
+// during the merge. That is so if the entry follows held in the log, or if held is a copy and the presumption that
+// preceded the entry still waits for a log. The caller holds the mutex.
+func (a *Acceptor) isConflictReported(held storedHeader) bool {
+	isMerging := slices.ContainsFunc(a.metadata.Presumptions, func(presumed Presumption) bool {
+		return presumed.SpansReport || presumed.SessionID != 0 && presumed.RestoreVersion < a.directory.restoreVersion
+	})
+	return a.isLossReported() || held.logIndex <= a.getHeader(restoreKey).logIndex || isMerging && !held.IsVote
 }
 
 // outbid returns the header under which the value of header is a copy above other.

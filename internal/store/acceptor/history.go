@@ -15,6 +15,9 @@ import (
 // maxGenerationCount is how many cold starts a disk can miss and still be merged.
 const maxGenerationCount = 16
 
+// maxEndedSessionCount bounds History.EndedSessionIDs.
+const maxEndedSessionCount = 128
+
 // ErrForeignHistory reports a peer whose disk is from another store, or from another branch of this store's history.
 var ErrForeignHistory = errors.New("the disks are from different stores, or one holds writes that a restore abandoned")
 
@@ -41,6 +44,9 @@ type History struct {
 	CollectedSessionIDs []uint64
 	// Collections holds the latest collections that have read the disk, or the voting peers from which it recovered.
 	Collections []Collection
+	// EndedSessionIDs holds the earlier CollectedSessionIDs of all disks that a recovery in this generation has presumed together.
+	// A generation that includes one of those disks thus includes all that have copied from it. It is sorted, and never modified in place.
+	EndedSessionIDs []uint64 `cbor:",omitempty"`
 	// HighWaterMarks holds the highest high-water mark of each node that the disk knows, its own included.
 	// A node stores a peer's marks before that peer's records, so they bound the records.
 	HighWaterMarks []HighWaterMark
@@ -72,7 +78,8 @@ func (g Generation) hasCollection(collection Collection) bool {
 // A node that took part in the cold start may have voted and copied since, before it heard of the generation.
 // So may a node that recovered from such nodes, since a majority can vote on while only one node knows the generation.
 func (g Generation) includes(disk History) bool {
-	if slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession) || slices.ContainsFunc(disk.Collections, g.hasCollection) {
+	if slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession) || slices.ContainsFunc(disk.EndedSessionIDs, g.hasSession) ||
+		slices.ContainsFunc(disk.Collections, g.hasCollection) {
 		return true
 	}
 	return slices.EqualFunc(resize(g.HighWaterMarks, len(disk.HighWaterMarks), HighWaterMark{}), disk.HighWaterMarks, func(merged, held HighWaterMark) bool {
@@ -104,7 +111,7 @@ func (a *Acceptor) isSameStore(generations []Generation) bool {
 // getHistory returns the history of the node's disk. The caller holds the mutex.
 func (a *Acceptor) getHistory() History {
 	return History{
-		Generations: a.metadata.Generations, CollectedSessionIDs: a.metadata.CollectedSessionIDs,
+		Generations: a.metadata.Generations, CollectedSessionIDs: a.metadata.CollectedSessionIDs, EndedSessionIDs: a.metadata.EndedSessionIDs,
 		Collections: a.metadata.Collections, HighWaterMarks: a.listHighWaterMarks(), Abandonments: a.metadata.Abandonments,
 	}
 }
@@ -113,10 +120,30 @@ func (a *Acceptor) getHistory() History {
 func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
 	isChanged = getGenerationNumber(a.metadata.Generations) < getGenerationNumber(peer.Generations)
 	if isChanged {
-		a.metadata.Generations = peer.Generations
+		a.metadata.Generations, a.metadata.EndedSessionIDs = peer.Generations, nil
+	}
+	if getGenerationNumber(a.metadata.Generations) == getGenerationNumber(peer.Generations) {
+		isChanged = a.addEndedSessions(peer.EndedSessionIDs) || isChanged
 	}
 	isChanged = a.mergeAbandonments(peer.Abandonments) || isChanged
 	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
+}
+
+// addEndedSessions extends History.EndedSessionIDs by sessionIDs. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) addEndedSessions(sessionIDs []uint64) (isChanged bool) {
+	previous := a.metadata.EndedSessionIDs
+	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous, sessionIDs))))
+	a.metadata.EndedSessionIDs = merged[:min(len(merged), maxEndedSessionCount)]
+	return !slices.Equal(previous, a.metadata.EndedSessionIDs)
+}
+
+// shareEndedSessions follows a presumption. It omits the running sessions, which can still take part in a
+// cold start that leaves this history behind. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) shareEndedSessions() {
+	for index := range a.metadata.Members {
+		peer := a.getPeerState(index)
+		a.addEndedSessions(slices.DeleteFunc(slices.Clone(peer.collectedSessionIDs), func(sessionID uint64) bool { return sessionID == peer.status.SessionID }))
+	}
 }
 
 // shouldDeferPage takes the status in each page, and reports whether the page must not be copied yet. Only a cold start needs
@@ -185,7 +212,7 @@ func (a *Acceptor) beginGeneration() {
 			next.SessionIDs = append(next.SessionIDs, peer.status.SessionID)
 		}
 	}
-	a.metadata.Generations = appendBounded(generations, next, maxGenerationCount)
+	a.metadata.Generations, a.metadata.EndedSessionIDs = appendBounded(generations, next, maxGenerationCount), nil
 }
 
 // inferGeneration returns the generation of a disk in storage format 1. It consists of

@@ -36,8 +36,9 @@ type metadata struct {
 	HighWaterMark HighWaterMark `cbor:"Stamp"`
 	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
 	SeenHighWaterMarks []HighWaterMark `cbor:"SeenStamps"`
-	// CollectedSessionIDs, Collections, Generations and Abandonments are those of the History.
+	// CollectedSessionIDs, EndedSessionIDs, Collections, Generations and Abandonments are those of the History.
 	CollectedSessionIDs []uint64
+	EndedSessionIDs     []uint64 `cbor:",omitempty"`
 	Collections         []Collection
 	Generations         []Generation
 	Abandonments        []Abandonment `cbor:",omitempty"`

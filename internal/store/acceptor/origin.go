@@ -57,7 +57,7 @@ func AdoptCheckpoint(storage Storage, peerName, name string) error {
 	storage.Apply((&metadata{
 		Format: storageFormat, Name: name, Membership: state.Membership, Vector: state.Vector, Cursors: state.Cursors,
 		SeenHighWaterMarks: state.SeenHighWaterMarks, Generations: state.Generations, Abandonments: state.Abandonments,
-		Grants: state.Grants, Origin: origin,
+		EndedSessionIDs: state.EndedSessionIDs, Grants: state.Grants, Origin: origin,
 	}).encode())
 	return nil
 }

@@ -204,7 +204,7 @@ func (p *Page) Finish() {
 		a.apply(a.metadata.encode())
 	}
 	if p.admitToCollection() && p.reply.IsAtHead() {
-		a.collectPeer(peerIndex, p.reply.Status, p.reply.History.Collections)
+		a.collectPeer(peerIndex, p.reply.Status, p.reply.History)
 	}
 }
 

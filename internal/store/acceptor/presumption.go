@@ -31,6 +31,8 @@ type Presumption struct {
 	RestoreVersion uint64
 	// HasNoSpare is set if the recovery needed every disk that it presumed. Otherwise one of them may be rolled back.
 	HasNoSpare bool `cbor:",omitempty"`
+	// SpansReport is set if this has replaced a presumption with a lower RestoreVersion, whose merge had thus not ended.
+	SpansReport bool `cbor:",omitempty"`
 	// Earliest is nil, or an earlier presumption of the member. The disk of a later one has grown, which would hide its rollback.
 	Earliest *Presumption `cbor:",omitempty"`
 }
@@ -153,6 +155,7 @@ func (p Presumption) merge(other Presumption) Presumption {
 	if other.Incarnation >= p.Incarnation {
 		merged = other
 	}
+	merged.SpansReport = p.SpansReport || other.SpansReport || p.SessionID != 0 && other.SessionID != 0 && p.RestoreVersion != other.RestoreVersion
 	lowest := merged
 	for _, presumed := range slices.Concat(p.listPresumed(), other.listPresumed()) {
 		isLower := presumed.HighWaterMark.isBelow(lowest.HighWaterMark) || presumed.HighWaterMark == lowest.HighWaterMark && presumed.Incarnation > lowest.Incarnation
@@ -217,7 +220,7 @@ func (a *Acceptor) refutesPresumptions(peerIndex int, highWaterMarks []HighWater
 	presumptions := a.listPresumptions(func(restoreVersion uint64) bool { return restoreVersion == a.directory.restoreVersion })
 	return areRefuted(presumptions, func(index int, presumed Presumption) bool {
 		// A peer's own high-water mark in a request can include writes that were never durable.
-		return index != peerIndex && index < len(highWaterMarks) && presumed.isRefutedBy(highWaterMarks[index])
+		return index != peerIndex && index < len(highWaterMarks) && presumed.isRefutedBy(highWaterMarks[index]) && a.isUnreported(index, highWaterMarks[index])
 	})
 }
 

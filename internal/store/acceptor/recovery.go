@@ -85,9 +85,10 @@ type recovery struct {
 
 type peerState struct {
 	// status is zero until the peer's log is copied in this collection.
-	status      PeerStatus
-	collections []Collection
-	isConfirmed bool
+	status              PeerStatus
+	collections         []Collection
+	collectedSessionIDs []uint64
+	isConfirmed         bool
 }
 
 func (r *recovery) invalidatePulls() {
@@ -146,7 +147,7 @@ func (a *Acceptor) getOwnStatus() PeerStatus {
 // getPeerState returns the collected state of the member at index, which may be the node itself. The caller holds the mutex.
 func (a *Acceptor) getPeerState(index int) peerState {
 	if index == a.selfIndex {
-		return peerState{status: a.getOwnStatus(), isConfirmed: true}
+		return peerState{status: a.getOwnStatus(), collectedSessionIDs: a.metadata.CollectedSessionIDs, isConfirmed: true}
 	}
 	return a.recovery.peers[index]
 }
@@ -166,7 +167,7 @@ func (a *Acceptor) listSources() []collection.Source {
 }
 
 // collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
-func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []Collection) {
+func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, history History) {
 	r := &a.recovery
 	r.observePeerSession(peerIndex, status.SessionID)
 	if r.isConfirming && r.peers[peerIndex].status != status {
@@ -177,7 +178,7 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []C
 			r.peers[index].isConfirmed = false
 		}
 	}
-	r.peers[peerIndex] = peerState{status: status, collections: collections, isConfirmed: r.isConfirming}
+	r.peers[peerIndex] = peerState{status: status, collections: history.Collections, collectedSessionIDs: history.CollectedSessionIDs, isConfirmed: r.isConfirming}
 
 	sources := a.listSources()
 	basis, confirmedBasis := collection.FindBasis(sources), collection.FindConfirmedBasis(sources)
@@ -218,6 +219,7 @@ func (a *Acceptor) finishCollection(sources []collection.Source, basis collectio
 		a.beginGeneration()
 	} else if isPresuming(sources, basis) {
 		a.recordPresumptions(sources)
+		a.shareEndedSessions()
 	}
 	a.extendPresumptions()
 	a.hasAllMarks = collection.HasAllMarks(sources, basis)

@@ -53,6 +53,13 @@ func (a *Acceptor) recordDamageReport(peerIndex int) {
 	}
 }
 
+// isFoundingUnused reports whether the disk has no record, and is from a first generation in which no quorum is known to have voted.
+// The caller holds the mutex.
+func (a *Acceptor) isFoundingUnused() bool {
+	voters := slices.DeleteFunc(a.listHighWaterMarks(), func(listed HighWaterMark) bool { return listed.Incarnation == 0 })
+	return getGenerationNumber(a.metadata.Generations) == 1 && a.nextLogIndex == 1 && len(voters) < a.getQuorumSize()
+}
+
 // evaluateRefill takes the status in a page, and returns the decision. The caller holds the mutex.
 func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isForeign bool) error {
 	r, peerIndex := &a.refill, request.peerIndex
@@ -60,8 +67,9 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	isPeerFirst := peerIndex < a.selfIndex && (reply.IsDamaged || r.damageReportCounts[peerIndex] != request.damageReportCount)
 	r.foreignPeers.Set(peerIndex, isForeign)
 	isIntact := reply.Status.getState(a.metadata.SeenHighWaterMarks[peerIndex]) >= collection.StateRestarted
-	// An abandoned disk holds no write of the current history, so that the peers need not vote first.
-	votesWithoutNode := reply.Status.IsRecovered || reply.History.hasAbandoned(a.getHistory())
+	// An abandoned disk holds no write of the current history, and that of an unused founding none at all. The peers then need not vote first.
+	replacesFounding := isForeign && reply.Status.IsInitialized && reply.Status.RestoreID == 0 && a.isFoundingUnused()
+	votesWithoutNode := reply.Status.IsRecovered || reply.History.hasAbandoned(a.getHistory()) || replacesFounding
 	isCurrent := votesWithoutNode || !isForeign && !reply.IsDamaged && isIntact
 	r.sources.Set(peerIndex, isCurrent && (isForeign || request.IsDamaged && !isPeerFirst))
 	r.votingPeers.Set(peerIndex, votesWithoutNode)

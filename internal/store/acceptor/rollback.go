@@ -86,7 +86,7 @@ func (a *Acceptor) publishPossibleLoss() (isPublished bool) {
 			intactCount++
 		case state < collection.StateOutdated:
 		case status.HighWaterMark.isBelow(seen):
-			hasUnreportedRollback = hasUnreportedRollback || a.isRollbackUnreported(index)
+			hasUnreportedRollback = hasUnreportedRollback || a.isUnreported(index, seen)
 		case status.IsFounding:
 			foundingCount++
 		}
@@ -131,8 +131,9 @@ func parseReportedHighWaterMarks(data []byte) (reported []HighWaterMark) {
 	return reported
 }
 
-// isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.
-func (a *Acceptor) isRollbackUnreported(nodeIndex int) bool {
+// isUnreported reports whether the node at nodeIndex may have reached seen after kv.RestoreKey was raised.
+// A higher reported mark of another session does not cover seen, since it can be from a history that was never merged.
+func (a *Acceptor) isUnreported(nodeIndex int, seen HighWaterMark) bool {
 	reported := a.loadReportedHighWaterMarks()
-	return len(reported) <= nodeIndex || reported[nodeIndex].isBelow(a.recovery.seenHighWaterMarks[nodeIndex])
+	return len(reported) <= nodeIndex || reported[nodeIndex].isBelow(seen) || reported[nodeIndex].SessionID != seen.SessionID
 }

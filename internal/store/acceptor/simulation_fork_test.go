@@ -396,7 +396,9 @@ func TestLostPresumptionDoesNotHideARollback(t *testing.T) {
 	require.NoError(t, runWithFork(77751, noDefect))
 }
 
-// In this schedule one node finishes the founding, and the others repeat it without that node, under the operator's flag.
-func TestKnownIssueRepeatedFoundingWaitsForTheOperator(t *testing.T) {
-	require.KnownIssue(t, errors.Is(runWithFork(85891, noDefect), acceptor.ErrForeignHistory), false, true)
+// In these schedules one node finishes the founding, and the others repeat it without that node, under the operator's flag.
+func TestRepeatedFoundingEndsWithOneStore(t *testing.T) {
+	for _, seed := range []uint64{85891, 173677, 200147} {
+		require.NoError(t, runWithFork(seed, noDefect))
+	}
 }

@@ -47,6 +47,7 @@
 //
 // Each cold start begins a generation. Nodes exchange nothing with a disk from another store, or with one that holds
 // writes that a later generation began without. The node of such a disk refills, and then adds the write-once values that the store lacks.
+// Disks that a recovery has presumed together are merged or refused together. A first generation without records yields to a quorum of another.
 // Within a generation, conflict.go in package acceptor decides between the values of two histories.
 //
 // A disk can be from before a change of the members. So a cold start first asks the configured nodes that it does not list, and adopts
