@@ -48,5 +48,8 @@ A model tester read the changed tests, and found these less strict: those that l
 a polling client whose clock omits the pauses of the test's process; three store tests on real directories, which drop no unsynced write; and `TestRowsResponseHasABoundedSize`, which no longer bounds a time.
 The coordinator's tests have no such waste. A fifth of their time is TLS handshakes.
 
-A second whole run failed once in `TestOperationsInAnyOrderKeepThePromises`, with the race detector on starved cores: after a restore the site did not reply for 30 s. **The cause is not established.**
-The test sent its request once, so a stream that closed meanwhile lost it, where a relay asks again on the next stream. The test now does that too. Silence on an open stream still fails it, and the message says which it was.
+A second whole run failed once in `TestOperationsInAnyOrderKeepThePromises`, with the race detector on starved cores: after a restore the site did not reply for 30 s.
+The first guess was a stream that closed, and the test was made to ask again on a new one. That would also hide a site that closes its streams needlessly, so a second reader looked for the cause.
+It failed once more with 48 seeds at once on one core, with an open stream and no deferral. The test waited for three attached streams, and sent on that to `c0`, or not at all if there was none.
+A slow start dials the fourth coordinator too, so three streams need not include that one. Further starved runs ended the wait with a fourth stream about 30 times, and twice with `c0` unattached, though none failed again.
+Delaying the dial of `c0` gives the same failure, with the request never sent, and passes once the harness waits for `c0`. So the cause is inferred and not observed; no run showed a request that a site received and ignored. The test sends each request once again.
