@@ -71,22 +71,29 @@ exposure AS (
     AND NOT EXISTS (SELECT FROM local_product WHERE local_product.product_id = drug_concept_id)
 ),
 -- A supply bridges the time until its refill. It does not show that the patient took the last fill, which lasts 90 days unless stated.
+-- Refills count only if the end can be the one that an ETL infers from the first fill. Any other end is that of the whole prescription.
 dose AS (
   SELECT person_id, drug, start_date, bool_and(is_reported) AS is_reported,
-    max(greatest(start_date, stated_end_date, start_date + least(supply_day_count, 366) - 1)) AS supply_end_date,
+    max(greatest(start_date, stated_end_date, start_date + least(coalesce(supply_day_count, CASE WHEN is_supply THEN 90 ELSE 1 END), 366) - 1)) AS supply_end_date,
     max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date,
     max(start_date + least(coalesce(supply_day_count, nullif(stated_end_date - start_date, 0) + 1, 90) * (refill_count + 1.0), 366)::integer - 1)
-      FILTER (WHERE refill_count IS NOT NULL) AS refill_end_date,
-    min(start_date) OVER (PARTITION BY person_id, drug) AS first_date
+      FILTER (WHERE refill_count IS NOT NULL AND (coalesce(stated_end_date - start_date, 0) IN (0, supply_day_count - 1, supply_day_count)
+        OR supply_day_count IS NULL AND stated_end_date - start_date <= 90)) AS refill_end_date
   FROM exposure
   GROUP BY 1, 2, 3
 ),
+dose_with_continuation AS (
+  SELECT *, start_date - max(greatest(supply_end_date, refill_end_date)) OVER earlier_own_dose <= 90 AS is_continuation
+  FROM dose
+  WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+),
 -- A drug's doses form one period until a gap of over 90 days. The importer joins the periods into regimens and lines.
--- The refills of a prescription bridge the time until its renewal, unless another drug has started meanwhile.
+-- The refills of a prescription bridge the time until its renewal, unless another drug has started or resumed meanwhile.
 dose_with_gap AS (
   SELECT *, start_date - greatest(max(supply_end_date) OVER earlier_own_dose,
-    CASE WHEN max(first_date) OVER earlier_dose <= max(start_date) OVER earlier_own_dose + 28 THEN max(refill_end_date) OVER earlier_own_dose END) AS gap_day_count
-  FROM dose
+    CASE WHEN max(start_date) FILTER (WHERE is_continuation IS NOT TRUE) OVER earlier_dose <= max(start_date) OVER earlier_own_dose + 28
+      THEN max(refill_end_date) OVER earlier_own_dose END) AS gap_day_count
+  FROM dose_with_continuation
   WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING),
     earlier_dose AS (PARTITION BY person_id ORDER BY start_date GROUPS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
 ),
@@ -159,20 +166,29 @@ spread_concept AS (
     OR vocabulary_id = 'Cancer Modifier' AND (concept_code ~* '(^|AJCC/UICC-|FIGO-)(Stage-4[A-C]?\d?|M1[a-d]?\d?)$'
       OR concept_class_id = 'Metastasis' AND concept_name !~* '\m(no|without|regional)\M' AND (concept_name !~* 'lymph node' OR concept_name ~* 'distant'))
 ),
--- A value must affirm the concept or repeat it. Any other can deny it, or state that it was not assessed.
+-- A value must affirm the concept or repeat it. is_dismissed marks the known values that deny it, doubt it or state that it was not assessed.
 -- A C77 code, for the lymph nodes, can map to a metastasis too.
-spread AS (
-  SELECT person_id, min(fact_date) AS first_date, min(fact_date) FILTER (WHERE is_stage) AS stage_four_date
+spread_record AS (
+  SELECT person_id, fact_date, is_stage, result_name,
+    result_name IS NULL OR result_name ~* positive_result.pattern
+      OR result_name ~* '^(\+|1(\.0*)?|[cp]?M1[a-d]?\d?|(stage[ -]?)?IV[A-C]?\d?|stage[ -]?4[A-C]?\d?)$'
+      OR is_stage AND result_name ~* '^4([A-C]\d?|\.0*)?$' OR replace(result_name, '.', '') = replace(source.concept_code, '.', '')
+      OR length(result_name) > 3 AND strpos(lower(' ' || spread_concept.concept_name || ' '), lower(' ' || result_name || ' ')) > 0
+      OR value_id IN (SELECT concept_id FROM spread_concept) AS is_affirmed,
+    result_name ~* negative_result.pattern OR result_name ~* ('^(-|n|neg|n/a|[cp]?M[0X]|ruled out|possible|not (identified|seen|applicable|assessed)'
+      || '|no evidence of (disease|metastas[ei]s))$|^(unknown|indeterminate|equivocal|suspected)') AS is_dismissed
   FROM fact
   CROSS JOIN LATERAL (VALUES (standard_id), (source_id)) AS coding (concept_id)
   JOIN spread_concept USING (concept_id)
   LEFT JOIN concept source ON source.concept_id = source_id
   CROSS JOIN positive_result
+  CROSS JOIN negative_result
   WHERE fact_date > '1970-01-01' AND coalesce(source.concept_code, '') !~ '^C77'
-    AND (result_name IS NULL OR result_name ~* pattern OR result_name ~* '^(1(\.0*)?|[cp]?M1[a-d]?\d?|(stage[ -]?)?IV[A-C]?\d?|stage[ -]?4[A-C]?\d?)$'
-      OR is_stage AND result_name ~* '^4([A-C]\d?|\.0*)?$' OR result_name = source.concept_code
-      OR length(result_name) > 3 AND strpos(lower(' ' || spread_concept.concept_name || ' '), lower(' ' || result_name || ' ')) > 0
-      OR value_id IN (SELECT concept_id FROM spread_concept))
+),
+spread AS (
+  SELECT person_id, min(fact_date) AS first_date, min(fact_date) FILTER (WHERE is_stage) AS stage_four_date
+  FROM spread_record
+  WHERE is_affirmed
   GROUP BY person_id
 ),
 -- The concept names the finding, so it needs no value.
@@ -207,6 +223,15 @@ course AS (
   LEFT JOIN finding ON finding.person_id = drug_period.person_id AND finding.first_date <= start_date
   GROUP BY drug_period.person_id, drug, start_date, end_date, is_given_elsewhere
 ),
+-- Any other value of a metastasis or a stage becomes the setting, for [settings] in the mapping file.
+unclear_spread AS (
+  SELECT person_id, regimen_start_date,
+    'metastasis or stage IV with the result ' || string_agg(DISTINCT result_name, ' and ' ORDER BY result_name) AS description
+  FROM course
+  JOIN spread_record USING (person_id)
+  WHERE NOT is_dismissed AND fact_date <= regimen_start_date + 30
+  GROUP BY person_id, regimen_start_date
+),
 -- The end of an observation period or of a prescription does not show that the patient was alive.
 last_contact AS (
   SELECT person_id, max(start_date) AS contact_date
@@ -225,7 +250,7 @@ SELECT person_id AS patient_id,
   -- The CDM records no intent. A treatment without a sign of advanced disease may be adjuvant, so it must not count.
   -- A drug that starts before the diagnosis may treat another disease, as methotrexate does in arthritis.
   CASE WHEN least(CASE WHEN has_no_metastatic_stage THEN diagnosis.first_date END, spread.first_date) <= regimen_start_date + 30
-    THEN 'advanced' ELSE 'adjuvant' END AS setting,
+    THEN 'advanced' ELSE coalesce(unclear_spread.description, 'adjuvant') END AS setting,
   CASE WHEN is_given_elsewhere THEN 'yes' END AS given_elsewhere,
   to_char(start_date, 'YYYY-MM-DD') AS start_date,
   to_char(greatest(start_date, least(end_date, death_date, contact_date)), 'YYYY-MM-DD') AS end_date,
@@ -235,6 +260,7 @@ FROM course
 JOIN diagnosis USING (person_id)
 JOIN last_contact USING (person_id)
 LEFT JOIN spread USING (person_id)
+LEFT JOIN unclear_spread USING (person_id, regimen_start_date)
 LEFT JOIN first_death USING (person_id)
 WHERE course.start_date <= current_date
 ORDER BY person_id, course.start_date, drug

@@ -121,7 +121,13 @@ func TestOMOPQueryReadsRefillsAndValues(t *testing.T) {
 4 erlotinib,advanced,,2020-02-01,2020-07-25
 5 trastuzumab,advanced,,2020-02-01,2020-02-01
 6 carboplatin,adjuvant,,2020-02-01,2020-02-01
+6 erlotinib,adjuvant,,2021-02-01,2021-02-01
+6 erlotinib,adjuvant,,2021-12-01,2021-12-01
 7 carboplatin,adjuvant,,2020-02-01,2020-02-01
+7 erlotinib,adjuvant,,2021-02-01,2021-02-01
+7 carboplatin,adjuvant,,2021-05-01,2021-05-01
+7 erlotinib,adjuvant,,2021-12-01,2021-12-01
 8 carboplatin,adjuvant,,2020-02-01,2020-02-01
+8 carboplatin,metastasis or stage IV with the result Multiple and See report,,2021-02-01,2021-02-01
 `)
 }

@@ -15,3 +15,13 @@ INSERT INTO drug_exposure VALUES
   (4, 106, '2020-02-01', '2020-03-01', 0, 131, NULL, NULL, NULL, 5), (5, 100, '2020-02-01', '2020-02-01', 0, NULL, NULL, NULL, 'Sub-cutaneous', NULL);
 INSERT INTO drug_exposure SELECT generate_series(1, 4), 106, '2020-07-25', '2020-07-25';
 INSERT INTO drug_exposure SELECT generate_series(6, 8), 10, '2020-02-01', '2020-02-01';
+
+-- A prescription that was stopped early (6), and one that a resumed drug replaces (7).
+INSERT INTO drug_exposure VALUES
+  (6, 106, '2021-02-01', '2021-02-10', 0, 131, 30, NULL, NULL, 11), (7, 106, '2021-02-01', '2021-03-02', 0, 131, 30, NULL, NULL, 11),
+  (7, 10, '2021-05-01', '2021-05-01', 0, NULL, NULL, NULL, NULL, NULL);
+INSERT INTO drug_exposure SELECT generate_series(6, 7), 106, '2021-12-01', '2021-12-01';
+
+-- Unknown values concern only the later courses.
+INSERT INTO measurement VALUES (8, 120, NULL, '2021-01-01', 0, 'Multiple'), (8, 120, NULL, '2021-01-02', 0, 'See report');
+INSERT INTO drug_exposure VALUES (8, 10, '2021-02-01', '2021-02-01');
