@@ -203,6 +203,23 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		"site of a metastasis": {[]fhir.Object{fhir.NewMetastasis(formatDate(5)).With("bodySite", []fhir.Object{{"text": "Liver structure"}})}, "liver metastases", false},
 		"doubtful metastasis":  {[]fhir.Object{fhir.NewProblem("", "Brain metastases versus abscess")}, "", true},
 		"denied metastasis":    {[]fhir.Object{fhir.NewProblem("", "No brain metastases")}, "", false},
+		"cyst":                 {[]fhir.Object{fhir.NewProblem("C79.51", "Bone metastases and liver cyst")}, "bone metastases", false},
+		"further lesion":       {[]fhir.Object{fhir.NewProblem("", "Bone metastases with brain lesion")}, "bone metastases", true},
+		"metastatic lesion":    {[]fhir.Object{fhir.NewProblem("", "Metastatic brain lesion")}, "brain metastases", false},
+		"denied organ":         {[]fhir.Object{fhir.NewProblem("C79.51", "Bone metastases, no brain involvement")}, "bone metastases", true},
+		"organ of the primary": {[]fhir.Object{fhir.NewProblem("C79.51", "Bone metastases, lung primary")}, "bone metastases", false},
+		"organ of nodes":       {[]fhir.Object{fhir.NewProblem("", "Metastasis to hilar lymph nodes of the lung")}, "", false},
+		"text beside a score":  {[]fhir.Object{newNamedResult(5, "89247-1", "", "4"), newNamedResult(5, "local", "ECOG description", "bedbound")}, "ecog 3+", false},
+		"text after a score":   {[]fhir.Object{newNamedResult(9, "89247-1", "", "1"), newNamedResult(5, "local", "ECOG description", "bedbound")}, "", true},
+		"opposite scale":       {[]fhir.Object{newNamedResult(5, "89247-1", "", "1"), newNamedResult(5, "local", "Performance status", "4")}, "", true},
+		"rater of a score":     {[]fhir.Object{newNamedResult(9, "89247-1", "", "4"), newNamedResult(5, "local", "ECOG assessed by", "A nurse")}, "ecog 3+", false},
+		"trial group":          {[]fhir.Object{newNamedResult(5, "local", "ECOG-ACRIN enrollment", "Yes")}, "", false},
+		"ECOG component":       {[]fhir.Object{newNamedResult(5, "local", "Assessment", "").With("component", []fhir.Object{newNamedResult(5, "local", "ECOG", "4")})}, "ecog 3+", false},
+		"Karnofsky acronym":    {[]fhir.Object{newNamedResult(5, "local", "KPS", "30")}, "ecog 3+", false},
+		"legacy variant name":  {newPanel("DPYD IVS14+1G>A", "Heterozygous", "DPYD D949V", "*1/*1"), "", true},
+		"normal pharmacogene":  {newPanel("DPYD*2A", "Detected", "CYP2D6 phenotype", "Normal metabolizer"), "", true},
+		"poor pharmacogene":    {newPanel("DPYD*2A", "Not detected", "TPMT phenotype", "Poor metabolizer"), "", false},
+		"specimen component":   {newPanel("DPYD*2A", "Wild type", "Specimen type", "Blood"), "", false},
 		"hormone resistance":   {[]fhir.Object{fhir.NewProblem("Z19.2", "")}, "", false},
 		"mention":              {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {
@@ -244,6 +261,15 @@ func TestCodeOrBodySiteGivesAQualifier(t *testing.T) {
 	} {
 		if text, sent := newFixture(t).submitCall(newCall("docetaxel", conditions...)); sent == nil || !slices.Contains(sent.Qualifiers, expected) {
 			t.Errorf("got the profile %#v and the card %s, expected the qualifier %s", sent, text, expected)
+		}
+	}
+}
+
+func TestSideOfAnotherOrganIsNoPartOfTheColon(t *testing.T) {
+	for site, expected := range map[string]string{"Right colon": "right", "Right lateral wall of rectum": "", "Right lobe of liver": ""} {
+		text, sent := newFixture(t).submitCall(newCall("docetaxel", fhir.NewCancer("colon", "Colorectal adenocarcinoma").With("bodySite", []fhir.Object{{"text": site}})))
+		if sent == nil || strings.Join(sent.Qualifiers, ",") != expected {
+			t.Errorf("%s: got the profile %#v and the card %s, expected the qualifiers %q", site, sent, text, expected)
 		}
 	}
 }

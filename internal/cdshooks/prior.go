@@ -96,6 +96,11 @@ func readHistory(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mappin
 			}
 		}
 	}
+	// A new drug with another use, such as megestrol for the appetite, does not change the regimen.
+	selected = slices.DeleteFunc(slices.Clone(selected), func(name string) bool {
+		given := timeline.Drug{Key: name, Name: name}
+		return exposures[name] == nil && (terms.MayHaveOtherUse(given, cancer.Type) || terms.DescribeOtherUse(given, cancer.Type, name) != "")
+	})
 	h.classifyDrugs(exposures, selected, today)
 	return h
 }

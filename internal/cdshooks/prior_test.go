@@ -110,6 +110,7 @@ func TestReplacedOrProgressingDrugIsNoCurrentRegimen(t *testing.T) {
 		"progression":             {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Progressive disease")}, true, false},
 		"baseline progression":    {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(295), "Progressive disease")}, false, false},
 		"unread status":           {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Patient's condition worsened")}, false, true},
+		"no disease":              {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "No evidence of disease")}, false, false},
 		"improvement":             {"erlotinib", "egfr_inhibitor", []fhir.Object{erlotinib, fhir.NewDiseaseStatus(formatDate(7), "Patient's condition improved")}, false, false},
 	} {
 		text, sent := newFixture(t).submitCall(newCall(test.selected, append(slices.Clone(test.resources), lungCancer)...))
@@ -124,5 +125,13 @@ func TestUnselectedDraftOrderBelongsToTheRegimen(t *testing.T) {
 	call["context"].(fhir.Object)["draftOrders"] = fhir.NewBundle(newPastOrder(0, "irinotecan", "draft"), newPastOrder(0, "fluorouracil", "draft").With("id", "order"))
 	if text, sent := newFixture(t).submitCall(call); sent == nil || !slices.Contains(sent.PriorTherapies, "platinum") {
 		t.Errorf("got the profile %#v and the card %s, expected platinum as a prior therapy", sent, text)
+	}
+}
+
+func TestDraftOrderWithAnotherUseReplacesNoPartner(t *testing.T) {
+	call := newCall("pemetrexed", slices.Concat(newCycles("pemetrexed", 70, 14), newCycles("carboplatin", 70, 14), []fhir.Object{lungCancer})...)
+	call["context"].(fhir.Object)["draftOrders"] = fhir.NewBundle(newPastOrder(0, "megestrol", "draft"), newPastOrder(0, "pemetrexed", "draft").With("id", "order"))
+	if text, sent := newFixture(t).submitCall(call); sent == nil || len(sent.PriorTherapies) > 0 {
+		t.Errorf("got the profile %#v and the card %s, expected no prior therapy", sent, text)
 	}
 }

@@ -116,6 +116,7 @@ func TestResponseIsCreditedToTheRightDrug(t *testing.T) {
 		"long after last dose": {[]fhir.Object{firstDose, lateResponse}, "LUAD /1 cisplatin ?SS []"},
 		"order left open":      {[]fhir.Object{order, lateResponse}, "LUAD /1 docetaxel ?SS []"},
 		"no response":          {[]fhir.Object{order.With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", ""))}, "LUAD /1 docetaxel F?? []"},
+		"stop after response":  {[]fhir.Object{order.With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response}, "LUAD /1 docetaxel S?? []"},
 		"until 9999":           {[]fhir.Object{ongoing, lateResponse}, "LUAD /1 cisplatin SSS []"},
 		"statement":            {[]fhir.Object{firstDose.With("resourceType", "MedicationStatement"), response}, "LUAD /1 cisplatin S?? []"},
 		"order dated 1900":     {[]fhir.Object{order.With("authoredOn", "1900-01-01"), firstDose, response}, "LUAD /0 cisplatin S?? []"},

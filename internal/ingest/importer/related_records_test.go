@@ -29,6 +29,9 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 		}
 		return []fhir.Object{condition, prescription.With("reasonReference", fhir.NewReferences("Condition/reason"))}
 	}
+	withContainedReason := func(code, name string) fhir.Object {
+		return dose.With("reasonReference", fhir.NewReferences("#"+code)).With("contained", []fhir.Object{fhir.NewProblem(code, name)})
+	}
 	const adjuvant = "LUAD /1 cisplatin ?FS []"
 	const alone, followed = "LUAD /1 cisplatin ?SS []", "LUAD /1 cisplatin ?FS [];LUAD /2 "
 	for name, test := range map[string]struct {
@@ -64,12 +67,24 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 		"setting of an order's plan": {[]fhir.Object{
 			plan.With("id", "plan").With("intent", "plan"), order.With("basedOn", fhir.NewReferences("MedicationRequest/plan")), dose.With("request", request),
 		}, adjuvant},
-		"cycle of orders":          {[]fhir.Object{order.With("basedOn", fhir.NewReferences("MedicationRequest/order")), dose.With("request", request)}, followed + "docetaxel ?SS []"},
-		"plan":                     {[]fhir.Object{prescription.With("intent", "plan")}, alone},
-		"reported plan":            {[]fhir.Object{prescription.With("intent", "plan").With("reportedBoolean", true).With("dosageInstruction", []fhir.Object{{"timing": fhir.Object{"event": []string{"2020-05-01"}}}})}, adjuvant},
-		"status code":              {[]fhir.Object{withReason(fhir.NewProblem("Z79.899", "Other long term (current) drug therapy")["code"].(fhir.Object))}, followed + "erlotinib ?SS []"},
-		"neutral reason":           {[]fhir.Object{withReason(fhir.Object{"text": "Systemic therapy"})}, followed + "erlotinib ?SS []"},
-		"status Condition":         {withCondition("Z15.89", "EGFR gene mutation"), followed + "erlotinib ?SS []"},
+		"cycle of orders":        {[]fhir.Object{order.With("basedOn", fhir.NewReferences("MedicationRequest/order")), dose.With("request", request)}, followed + "docetaxel ?SS []"},
+		"plan":                   {[]fhir.Object{prescription.With("intent", "plan")}, alone},
+		"reported plan":          {[]fhir.Object{prescription.With("intent", "plan").With("reportedBoolean", true).With("dosageInstruction", []fhir.Object{{"timing": fhir.Object{"event": []string{"2020-05-01"}}}})}, adjuvant},
+		"status code":            {[]fhir.Object{withReason(fhir.NewProblem("Z79.899", "Other long term (current) drug therapy")["code"].(fhir.Object))}, followed + "erlotinib ?SS []"},
+		"neutral reason":         {[]fhir.Object{withReason(fhir.Object{"text": "Systemic therapy"})}, followed + "erlotinib ?SS []"},
+		"status Condition":       {withCondition("Z15.89", "EGFR gene mutation"), followed + "erlotinib ?SS []"},
+		"fertility treatment":    {withCondition("Z31.84", ""), alone},
+		"contained disease":      {[]fhir.Object{withContainedReason("M06.9", "")}, alone},
+		"contained other cancer": {[]fhir.Object{withContainedReason("C56.9", "Ovarian cancer")}, alone},
+		"contained cancer":       {[]fhir.Object{withContainedReason("C34.90", "Lung cancer")}, followed + "docetaxel ?SS []"},
+		"reason as a display":    {[]fhir.Object{dose.With("reasonReference", []fhir.Object{{"display": "Rheumatoid arthritis"}})}, alone},
+		"contained order's reason": {[]fhir.Object{dose.With("request", fhir.Object{"reference": "#order"}).With("contained", []fhir.Object{
+			order.With("reasonReference", fhir.NewReferences("#M06.9")), fhir.NewProblem("M06.9", ""),
+		})}, alone},
+		"status beside the order's reason": {[]fhir.Object{
+			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")),
+			fhir.NewProblem("Z79.899", ""), dose.With("request", request).With("reasonReference", fhir.NewReferences("Condition/Z79.899")),
+		}, alone},
 		"transplant status":        {withCondition("Z94.0", ""), alone},
 		"unknown Condition":        {withCondition("", "EGFR positive"), "LUAD /1 cisplatin ??S []"},
 		"corrected to progression": {[]fhir.Object{response.With("status", "preliminary"), progression.With("status", "corrected")}, "LUAD /1 cisplatin FSS []"},

@@ -109,6 +109,8 @@ type chartBuilder struct {
 	cancersByKey map[string][]*Cancer
 	// otherConditions has every other Condition.
 	otherConditions map[string]otherCondition
+	// scoreTextDates has the date of each content with isScoreText.
+	scoreTextDates []timeline.Date
 	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
 	exclusionsByKey map[string]string
 	// isPathogenicByKey and isAmbiguousByKey mark the variants with such an implication.
@@ -157,6 +159,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	b.dateOrdersByDoses()
 	b.removeWithheldOrders()
 	b.addVoidDoses()
+	b.addScoreTexts()
 	b.removeReplacedAssessments()
 	if len(b.Cancers) > 1 {
 		b.attributeDosesByDrug()

@@ -176,8 +176,11 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	if len(codes) > 0 {
 		isDistant := slices.ContainsFunc(codes, func(code string) bool { return !strings.HasPrefix(code, "C77") })
 		read.condition.spreadState = spreadState{isSpread: true, isDistant: isDistant, isInOrgan: slices.ContainsFunc(codes, organCodePattern.MatchString)}
+		if named.isUnclear { // The code confirms only its own organ.
+			named.sites, named.possibleSites = "", named.possibleSites+named.sites
+		}
 		if isDistant {
-			read.condition.sites = cmp.Or(findCodedSites(codes), named.sites)
+			read.condition.sites, read.condition.possibleSites = cmp.Or(findCodedSites(codes), named.sites), named.possibleSites
 		}
 		if isDistant && kind == kindSpread { // One code covers the brain and its meninges, and a name can list further organs.
 			read.condition.sites += named.sites + classifyMetastasis(bodySite).sites
@@ -189,7 +192,7 @@ func (c *Collector) readCondition(item *resource) (read content) {
 		c.classifyOtherCondition(&read, item.Code)
 	}
 	if item.ClinicalStatus.hasCode("inactive", "resolved") {
-		read.condition.sites = ""
+		read.condition.sites, read.condition.possibleSites = "", ""
 	}
 	isRelevant := kind != kindNone || named.mentionsCancer && !isDecided
 	if isRelevant && len(unresolvedNames) > 0 || kind == kindCancer && named.isDenied {
@@ -254,6 +257,9 @@ func findCodedSites(codes []string) (sites string) {
 
 var subsitePattern = lazyregexp.New(`cecum|(?:a|de)scending|transverse|(?:hepatic|splenic) flexure|\bsigmoid|right|left`)
 
+// colonSitePattern matches a bodySite in the colon. Other organs have a side or a descending part too.
+var colonSitePattern = lazyregexp.New(`(?i)colon|cecum|flexure|sigmoid`)
+
 // findSubsite returns the value of conditionState.subsite.
 func findSubsite(item *resource) string {
 	concepts := append([]concept{item.Code}, decodeList[concept](item.BodySite)...)
@@ -261,5 +267,10 @@ func findSubsite(item *resource) string {
 	for _, site := range concepts {
 		sites += findCodedSites(listICDCodes(site))
 	}
-	return subsitePattern.Get().FindString(sites + strings.ToLower(joinNames(concepts[1:]...)))
+	for _, site := range concepts[1:] {
+		if name := joinNames(site); colonSitePattern.MatchString(name) {
+			sites += strings.ToLower(name) + " "
+		}
+	}
+	return subsitePattern.Get().FindString(sites)
 }

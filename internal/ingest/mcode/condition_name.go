@@ -16,12 +16,14 @@ type spreadState struct {
 	isUnclear bool
 	// sites holds the words for the organs of an active metastasis, each followed by a space.
 	sites string
+	// possibleSites holds those of the organs that the record mentions, but can deny.
+	possibleSites string
 }
 
 func (s *spreadState) addState(other spreadState) {
 	s.isSpread, s.isDistant, s.isRelapse = s.isSpread || other.isSpread, s.isDistant || other.isDistant, s.isRelapse || other.isRelapse
 	s.isInOrgan, s.isUnclear = s.isInOrgan || other.isInOrgan, s.isUnclear || other.isUnclear
-	s.sites += other.sites
+	s.sites, s.possibleSites = s.sites+other.sites, s.possibleSites+other.possibleSites
 }
 
 // conditionName is the meaning of one name of a Condition.
@@ -97,9 +99,24 @@ func classifyMetastasis(sites tokenList) spreadState {
 	isInOrgan := sites.hasRole("organ", "distant")
 	state := spreadState{isSpread: true, isInOrgan: isInOrgan, isDistant: isInOrgan || !sites.hasRole("nodal") || sites.hasRole("site", roleUnknown)}
 	for index, item := range sites {
-		// In "hepatic lymph nodes" the organ only locates the nodes.
-		if slices.Contains([]string{"organ", "site", "distant", roleUnknown}, item.role) && !sites[index+1:min(index+2, len(sites))].hasRole("nodal") {
-			state.sites += cmp.Or(siteNamesByWord[item.entry], strings.ReplaceAll(item.entry, "_", " ")) + " "
+		if !slices.Contains([]string{"organ", "site", "distant", roleUnknown}, item.role) {
+			continue
+		}
+		var next token
+		if index+1 < len(sites) {
+			next = sites[index+1]
+		}
+		previous := slices.DeleteFunc(slices.Clone(sites[max(0, index-3):index]), func(other token) bool { return other.entry == "the" || other.role == "left" || other.role == "right" })
+		isAfter := func(roles ...string) bool {
+			return slices.EqualFunc(previous[max(0, len(previous)-len(roles)):], roles, func(other token, role string) bool { return other.role == role })
+		}
+		switch word := cmp.Or(siteNamesByWord[item.entry], strings.ReplaceAll(item.entry, "_", " ")) + " "; {
+		case next.role == "nodal", isAfter("nodal", "of"), next.role == "disease", next.entry == "cyst", next.entry == "primary":
+			// The organ locates something else, as in "hepatic lymph nodes" or "liver cyst".
+		case (next.role == "tumor" || next.entry == "lesion" || next.entry == "lesions") && !isAfter("metastasis"):
+			state.possibleSites += word
+		default:
+			state.sites += word
 		}
 	}
 	return state

@@ -56,6 +56,8 @@ type content struct {
 	isWithheld bool
 	// isVoidDose is set for a medication record that is void but not retracted, and isEndedPlan for a plan that is completed or stopped.
 	isVoidDose, isEndedPlan bool
+	// isScoreText is set for a performance status whose name is only partly understood, and whose value is no number.
+	isScoreText bool
 	// hasInheritedReason is set for a medication whose reason is that of its order.
 	hasInheritedReason bool
 	// statesNoDisease is set for a Condition that is a status or a sign. One that is not known to be another disease has a nameItem.
@@ -139,18 +141,14 @@ func (r *resource) hasKnownCode() bool {
 }
 
 func (c *Collector) readObservation(item *resource) content {
-	switch {
+	switch readScale := selectScaleReader(item.Code); {
 	case item.Code.hasCode(diseaseStatusCodes...):
 		if !item.hasCodedValue() {
 			return content{}
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm()), statusRank: getStatusRank(item.Status)}
-	case item.Code.hasCode(karnofskyCodes...) || item.Code.mentionsAny("karnofsky", "lansky"):
-		return c.readOtherScale(item)
-	case item.Code.hasCode(ecogCodes...) || item.Code.hasCode(ecogGradeCodes...) || item.Code.namesECOG():
-		return c.readECOG(item)
-	case item.Code.mentionsPerformanceStatus():
-		return c.readUnknownScale(item)
+	case readScale != nil:
+		return readScale(c, item)
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):
@@ -160,7 +158,11 @@ func (c *Collector) readObservation(item *resource) content {
 	case c.identifyTest(item.Code).tokens.hasRole("figo"):
 		return c.readNamedStageGroup(item)
 	}
-	return c.readResult(item)
+	read := c.readResult(item)
+	if read.kind == kindNone {
+		return cmp.Or(c.readScaleComponent(item), read)
+	}
+	return read
 }
 
 // readResult reads a genomic variant or the tests of an Observation, with their method and specimen.

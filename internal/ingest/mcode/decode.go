@@ -127,6 +127,7 @@ func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, pare
 			item.Specimen.Identifier = specimen.Identifier
 		}
 	}
+	item.inlineReasons(envelope.Contained)
 	item.addContainedOrders(envelope.Contained)
 	if err := item.checkPairSize(); err != nil {
 		return err

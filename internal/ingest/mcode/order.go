@@ -45,6 +45,7 @@ func (r *resource) addContainedOrders(contained json.RawMessage) {
 		if order.ResourceType != "MedicationRequest" || order.Status == "entered-in-error" {
 			return
 		}
+		order.inlineReasons(contained)
 		r.containedOrders = append(r.containedOrders, order)
 	}
 }
@@ -68,8 +69,9 @@ func (b *chartBuilder) findOrder(item *record) *record {
 // inheritFromOrders applies inheritReason to read, the content of item, for each order of its chain. It returns the record whose reasonReference applies.
 func (b *chartBuilder) inheritFromOrders(item *record, read *content) (reasonSource *record) {
 	reasonSource = item
+	canNameDisease := func(target string) bool { return !b.otherConditions[b.resolveReference(target)].statesNoDisease }
 	for depth, order := 0, b.findOrder(item); order != nil && depth < maxOrderDepth; depth, order = depth+1, b.findOrder(order) {
-		if read.inheritReason(order.content.Value(), reasonSource.references.Value().focus != "") {
+		if read.inheritReason(order.content.Value(), slices.ContainsFunc(reasonSource.references.Value().focus.listItems(), canNameDisease)) {
 			reasonSource = order
 		}
 	}

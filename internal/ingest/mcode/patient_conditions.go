@@ -50,8 +50,10 @@ var (
 	ejectionMentionPattern = lazyregexp.New(`\b(?:LV)?EF\b|EJECTION FRACTION`)
 	// riskSuffixPattern matches the mark of a hierarchical condition category, which record systems append to a diagnosis.
 	riskSuffixPattern = lazyregexp.New(`(?: *\((?:(?:CMS|HHS)[/ -])?HCC\))+$`)
-	// variantNamePattern matches a star allele, a coding change or a dbSNP id.
-	variantNamePattern = lazyregexp.New(`(?i)\*\d|\b[cp]\.|\brs\d`)
+	// variantNamePattern matches a star allele, a coding or protein change, a haplotype or a dbSNP id.
+	variantNamePattern = lazyregexp.New(`(?i)\*\d|\b[cp]\.|\b(?:rs|IVS|HapB)\d|[ACGT]>[ACGT]|\b[A-Z]\d{2,}[A-Z]\b`)
+	// otherComponentPattern matches the name of a panel's component that is about another pharmacogene, or is no result.
+	otherComponentPattern = lazyregexp.New(`(?im)\b(?:CYP ?\d|SLCO1B1|TPMT|NUDT15|G6PD|VKORC1|TYMS|MTHFR)|^(?:test )?(?:method|specimen|sample)(?:ology| type| source)?$`)
 )
 
 // excludingDiagnoses holds the diagnoses that imply a qualifier. name matches the phrase that states one, and code an ICD-10 code without its dot.
@@ -216,7 +218,7 @@ func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientRe
 	valueCount, isGeneNormal := 0, false
 	for _, value := range values {
 		namesValue := func(test patientTest) bool { return test.isNamedBy(value.Code, value.getValue()) }
-		if !namesValue(t) && (!isNamed || slices.ContainsFunc(patientTests, namesValue)) {
+		if !namesValue(t) && (!isNamed || slices.ContainsFunc(patientTests, namesValue) || otherComponentPattern.MatchString(joinNames(value.Code))) {
 			continue
 		}
 		valueCount++

@@ -38,7 +38,42 @@ func (c concept) mentionsAny(words ...string) bool {
 }
 
 func (c concept) namesECOG() bool {
-	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, ecogNamePattern.MatchString)
+	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, func(name string) bool {
+		return ecogNamePattern.MatchString(name) && !scoreAnnotationPattern.MatchString(name)
+	})
+}
+
+var (
+	// scoreAnnotationPattern matches the name of a field that describes a score, or that concerns the trial group ECOG-ACRIN.
+	scoreAnnotationPattern  = lazyregexp.New(`(?im)\b(?:date|used|acrin)\b|\bby\W*$`)
+	karnofskyAcronymPattern = lazyregexp.New(`\bKPS\b`)
+)
+
+// selectScaleReader returns the reader of the performance status that code names, or nil.
+func selectScaleReader(code concept) func(*Collector, *resource) content {
+	switch {
+	case code.hasCode(karnofskyCodes...) || code.mentionsAny("karnofsky", "lansky"):
+		return (*Collector).readOtherScale
+	case code.hasCode(ecogCodes...) || code.hasCode(ecogGradeCodes...) || code.namesECOG():
+		return (*Collector).readECOG
+	case code.mentionsPerformanceStatus():
+		return (*Collector).readUnknownScale
+	case code.mentionsAny("kps") && karnofskyAcronymPattern.MatchString(joinNames(code)):
+		return (*Collector).readOtherScale
+	}
+	return nil
+}
+
+// readScaleComponent returns the performance status among the components of a panel. It prefers an ECOG score.
+func (c *Collector) readScaleComponent(item *resource) (read content) {
+	for _, component := range item.Component {
+		if readScale := selectScaleReader(component.Code); readScale != nil {
+			if next := readScale(c, &resource{codedValue: component}); read.kind == kindNone || read.ecog == "" && next.ecog != "" {
+				read = next
+			}
+		}
+	}
+	return read
 }
 
 // performanceMentionPattern matches a name that can be that of a performance status.
@@ -55,8 +90,9 @@ func (c *Collector) readUnknownScale(item *resource) content {
 	term := item.getScoreTerm()
 	score := c.readScore(term)
 	percentage, _ := strconv.ParseFloat(strings.TrimSuffix(cmp.Or(term.Names...), "%"), 64) // 0 for any other text
-	isHarmless := !score.hasPoorECOG && score.reviewItems == "" || percentage >= minAmbulatoryPercentage
-	return content{kind: kindPerformance, isOtherScale: isHarmless, note: "the name of the performance status is not understood, so its score is not used"}
+	isText := !score.hasPoorECOG && percentage == 0
+	isHarmless := !score.hasPoorECOG && score.reviewItems == "" || percentage >= minAmbulatoryPercentage || isText && scoreAnnotationPattern.MatchString(joinNames(item.Code))
+	return content{kind: kindPerformance, isOtherScale: isHarmless, isScoreText: isText && !isHarmless, note: "the name of the performance status is not understood, so its score is not used"}
 }
 
 // readOtherScale makes a Karnofsky or Lansky score a review item, because the tables that convert it to an ECOG score disagree.
@@ -115,7 +151,25 @@ func (b *chartBuilder) addPerformanceStatus(origin Origin, read *content) {
 	if read.note != "" {
 		b.Notes = append(b.Notes, Note{Key: origin.Key, TestName: "a performance status", Reason: read.note})
 	}
-	if !read.isOtherScale || read.ecog != "" || read.hasPoorECOG {
+	if read.isScoreText {
+		b.scoreTextDates = append(b.scoreTextDates, toRange(origin.Date))
+	} else if !read.isOtherScale || read.ecog != "" || read.hasPoorECOG {
 		b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
+	}
+}
+
+// addScoreTexts adds an unread status for each of b.scoreTextDates that has no score. Beside a score, such a text only comments on it.
+func (b *chartBuilder) addScoreTexts() {
+	if len(b.scoreTextDates) == 0 {
+		return
+	}
+	hasStatus := map[timeline.Date]bool{}
+	for _, status := range b.PerformanceStatuses {
+		hasStatus[status.Date] = true
+	}
+	for _, date := range b.scoreTextDates {
+		if !hasStatus[date] {
+			b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: date})
+		}
 	}
 }

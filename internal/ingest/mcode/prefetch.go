@@ -131,9 +131,10 @@ func (c *Chart) HasRelapseStatus(cancer *Cancer) bool {
 	})
 }
 
-var favorableTrendPattern = lazyregexp.New(`(?i)^(?:patient(?:'s)? condition )?(?:improv(?:ed|ing)|responding|stable)$`)
+var favorableTrendPattern = lazyregexp.New(`(?i)^(?:patient(?:'s)? condition )?(?:improv(?:ed|ing)|responding|stable|` +
+	`no evidence of (?:active )?disease(?: \(NED\))?|NED|not detected|(?:in )?(?:complete |full |partial )?remission)$`)
 
-// IsImprovedOrStable reports whether the status is one of those two trends of mCODE. They are no response categories, but exclude a progression.
+// IsImprovedOrStable reports whether the status is one of those two trends of mCODE, or a remission. They are no response categories, but exclude a progression.
 func (a Assessment) IsImprovedOrStable() bool {
 	return slices.Contains(a.Status.Codes, "268910001") || slices.Contains(a.Status.Codes, "359746009") || slices.ContainsFunc(a.Status.Names, favorableTrendPattern.MatchString)
 }
@@ -146,13 +147,14 @@ func (c *Chart) ListMetastasisTerms(cancer *Cancer) (terms, possibleTerms []stri
 		if cancers == nil {
 			cancers = filterCancers(c.Cancers, func(other *Cancer) bool { return other == cancer || other.IsActive && other.Type != "BCC" })
 		}
-		switch found := notation.ListMetastasisTerms(item.sites); {
-		case !slices.Contains(cancers, cancer):
-		case item.isUnclear || len(cancers) > 1:
-			possibleTerms = appendDistinct(possibleTerms, found...)
-		default:
-			terms = appendDistinct(terms, found...)
+		if !slices.Contains(cancers, cancer) {
+			continue
 		}
+		if item.isUnclear || len(cancers) > 1 {
+			item.sites, item.possibleSites = "", item.sites+item.possibleSites
+		}
+		terms = appendDistinct(terms, notation.ListMetastasisTerms(item.sites)...)
+		possibleTerms = appendDistinct(possibleTerms, notation.ListMetastasisTerms(item.possibleSites)...)
 	}
 	return terms, possibleTerms
 }

@@ -2,7 +2,9 @@ package mcode
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
@@ -54,11 +56,37 @@ func (c *Collector) readReasons(read *content, item *resource) {
 	}
 }
 
+// inlineReasons turns each reasonReference that is a Condition in contained, the element of that name, or only a display into a reasonCode.
+func (r *resource) inlineReasons(contained json.RawMessage) {
+	if len(r.ReasonReference) == 0 || !strings.HasPrefix(r.ResourceType, "Medication") {
+		return
+	}
+	isTarget := map[string]bool{}
+	r.ReasonReference = slices.DeleteFunc(r.ReasonReference, func(target reference) bool {
+		if target.Reference == "" && target.Display != "" {
+			r.ReasonCode = append(r.ReasonCode, concept{Text: target.Display})
+		} else if strings.HasPrefix(target.Reference, "#") {
+			isTarget[target.Reference] = true
+		}
+		return target.Reference == "" || isTarget[target.Reference]
+	})
+	if len(isTarget) == 0 {
+		return
+	}
+	for _, item := range decodeList[resource](contained) {
+		if item.ResourceType == "Condition" && isTarget["#"+item.ID] {
+			r.ReasonCode = append(r.ReasonCode, item.Code)
+		}
+	}
+}
+
 var (
 	// statusCodePattern matches the ICD-10 chapters of signs and of health status, and ICD-9's V codes and neoplasms, which are not translated.
 	statusCodePattern = lazyregexp.New(`^(?:[RVZ]|1[4-9]\d|2[0-3]\d)`)
 	// transplantCodePattern matches the status codes that are a reason for everolimus or sirolimus.
 	transplantCodePattern = lazyregexp.New(`^(?:Z94|Z482|V42)`)
+	// reproductionCodePattern matches contraception, fertility treatment and abortion, which use hormonal drugs and methotrexate.
+	reproductionCodePattern = lazyregexp.New(`^(?:Z3[01]|Z332|V2[56])`)
 )
 
 // statesNoDisease reports whether reason, which has tokens, names neither a cancer nor another disease, as "long-term drug therapy" (Z79.899) does.
@@ -71,7 +99,8 @@ func (c *Collector) statesNoDisease(reason concept, tokens tokenList) bool {
 	}
 	if codes := listICDCodes(reason); len(codes) > 0 {
 		return !slices.ContainsFunc(codes, func(code string) bool {
-			return !statusCodePattern.MatchString(code) && !secondaryCodePattern.MatchString(code) || transplantCodePattern.MatchString(code) || neoplasmCodePattern.MatchString(code)
+			return !statusCodePattern.MatchString(code) && !secondaryCodePattern.MatchString(code) ||
+				transplantCodePattern.MatchString(code) || reproductionCodePattern.MatchString(code) || neoplasmCodePattern.MatchString(code)
 		})
 	}
 	return !slices.ContainsFunc(tokens, func(item token) bool { return item.role != roleNeutral })

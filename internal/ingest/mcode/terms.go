@@ -204,6 +204,9 @@ func (c *Collector) resolveDiagnosis(diagnosis storedTerm) diagnosisTranslation 
 		}
 		terms := c.mapping.Definition.Vocabulary
 		for _, name := range term.Names {
+			if resolved.err != nil { // ParseDiagnosis has rejected every name.
+				break
+			}
 			stated, err := notation.ParseDiagnosis(terms, name)
 			if err == nil && slices.Contains(terms.Lineage(stated.CancerType), resolved.CancerType) {
 				resolved.CancerType = stated.CancerType
