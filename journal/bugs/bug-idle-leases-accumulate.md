@@ -27,3 +27,10 @@ A requester asks 15 profiles at each of 4 coordinators in turn, and then all cra
 
 **Cost.** One more swap after each sign-in or burst, at most 4 a second at a coordinator, so 400 simultaneous sign-ins there take 100 s to shrink. A slow requester renews at every second profile, in the background.
 A burst of over 4 new profiles that follows no sign-in or list waits for the standby or one swap.
+
+`tools/benchmark.sh` with 16 sites, 8 coordinators and 2,000 requesters, at 100 queries/s for 60 s without pauses, in three alternating runs on 3 cores of a shared machine. The mean quota phase was 0.0 ms in each, also in the slowest 1%. The full peak was not run.
+
+| | p99, ms | store CPU per query, ms |
+|---|---|---|
+| before | 194, 169, 169 | 2.56, 2.49, 2.36 |
+| after | 170, 169, 169 | 2.73, 2.57, 2.58 |
