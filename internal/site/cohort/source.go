@@ -240,7 +240,7 @@ func (s *Source) RemovePatients(isRemoved func(pseudonym uint64) bool) *Source {
 // assignPatients returns each course's patient index. New patients are numbered
 // by ascending biomarker count and then by a hash of the id. The numbering
 // depends neither on file order nor on the key, and patients that match few
-// profiles come first, which keeps the differencing guard's candidate lists short.
+// profiles come first, so few sets share the lowest patients, which key the differencing guard's search.
 func (s *Source) assignPatients(courses []Course, hasher *Hasher) []uint32 {
 	type patient struct {
 		pseudonym, idHash uint64

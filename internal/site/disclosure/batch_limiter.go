@@ -2,8 +2,8 @@ package disclosure
 
 import "sync"
 
-// maxPendingBatchCount is about 32 MB of matchBatch.
-const maxPendingBatchCount = 512
+// maxPendingBatchCount is about 16 MB of matchBatch.
+const maxPendingBatchCount = 256
 
 // batchLimiter bounds the batches that workers prepare ahead of the guard. With a dense panel one task
 // can give 100 MB, so without it the memory would grow with the number of cores.

@@ -60,11 +60,11 @@ type matchBatch struct {
 	tallies []byte
 }
 
-// preparedMatch is a match without rows.
+// preparedMatch holds the indexes of a query's rows, or if those are over maxCopiedRowCount, its match.
 type preparedMatch struct {
-	match
-	// rowIndexes replaces them in a sixth of their memory, unless the match has over maxCopiedRowCount.
+	courseHash uint64
 	rowIndexes []uint32
+	broad      *match
 }
 
 func (b *matchBatch) clearMatches() {
@@ -193,7 +193,7 @@ func (v *Version) listSingleTasks(g *guard, scope cohort.Scope, parts []cohort.P
 	}) {
 		singles = append(singles, result.singles)
 		for index := range result.matches {
-			prepared.indexOf.setValue(result.matches[index].CourseHash, uint32(len(prepared.matches)))
+			prepared.indexOf.setValue(result.matches[index].courseHash, uint32(len(prepared.matches)))
 			prepared.matches = append(prepared.matches, &result.matches[index])
 		}
 	}
@@ -261,43 +261,43 @@ func (w *matchWorker) runTask(task matchTask, limiter *batchLimiter) (batches []
 	return batches
 }
 
-// prepareMatch adds the match of s, which is being visited, to w.pending.
+// prepareMatch adds s, which is being visited, to w.pending.
 func (w *matchWorker) prepareMatch(s *cohort.Selection) {
-	w.pending = append(w.pending, preparedMatch{match: match{Selection: *s}})
-	prepared := &w.pending[len(w.pending)-1]
-	w.batch.tallies = w.summarizeRows(&prepared.match, w.enumerator.GetRows(s), w.batch.tallies)
-	if start := len(w.rowIndexes); s.RowCount <= maxCopiedRowCount {
+	prepared, start := preparedMatch{courseHash: s.CourseHash}, len(w.rowIndexes)
+	if s.RowCount <= maxCopiedRowCount {
 		w.rowIndexes = w.enumerator.AppendRowIndexes(w.rowIndexes, s)
 		prepared.rowIndexes = w.rowIndexes[start:]
+	} else {
+		prepared.broad = &match{Selection: *s}
+		w.batch.tallies = w.summarizeRows(prepared.broad, w.enumerator.GetRows(s), w.batch.tallies[:0])
+		prepared.broad.tally = slices.Clone(prepared.broad.tally)
 	}
+	w.pending = append(w.pending, prepared)
 }
 
 // takePrepared empties w.pending, and returns its matches in memory of their own.
 func (w *matchWorker) takePrepared() []preparedMatch {
-	matches, rowIndexes, tallies := slices.Clone(w.pending), slices.Clone(w.rowIndexes), slices.Clone(w.batch.tallies)
+	matches, rowIndexes := slices.Clone(w.pending), slices.Clone(w.rowIndexes)
 	for index := range matches {
 		m := &matches[index]
 		m.rowIndexes, rowIndexes = rowIndexes[:len(m.rowIndexes)], rowIndexes[len(m.rowIndexes):]
-		m.tally, tallies = tallies[:len(m.tally)], tallies[len(m.tally):]
 	}
 	w.pending, w.rowIndexes = w.pending[:0], w.rowIndexes[:0]
-	w.batch.clearMatches()
 	return matches
 }
 
 func (w *matchWorker) addSingleMatch(s *cohort.Selection) {
-	if index, isPrepared := w.prepared.indexOf.getValue(s.CourseHash); isPrepared {
-		batch, prepared := w.batch, w.prepared.matches[index]
-		batch.matches = append(batch.matches, prepared.match)
-		m := &batch.matches[len(batch.matches)-1]
-		if m.Query = s.Query; len(prepared.rowIndexes) > 0 {
-			batch.rows = w.version.index.AppendRows(batch.rows, s.Query.GetEndpoint(), prepared.rowIndexes)
-			m.rows = batch.rows[len(batch.rows)-len(prepared.rowIndexes):]
-		}
-	} else {
+	switch index, isPrepared := w.prepared.indexOf.getValue(s.CourseHash); {
+	case !isPrepared:
 		w.rows = w.version.index.Match(w.rows[:0], s.Query)
-		w.addMatch(s, w.rows)
+	case w.prepared.matches[index].broad == nil:
+		w.rows = w.version.index.AppendRows(w.rows[:0], s.Query.GetEndpoint(), w.prepared.matches[index].rowIndexes)
+	default:
+		w.batch.matches = append(w.batch.matches, *w.prepared.matches[index].broad)
+		w.batch.matches[len(w.batch.matches)-1].Query = s.Query
+		return
 	}
+	w.addMatch(s, w.rows)
 }
 
 func (w *matchWorker) addPairMatches(selections []cohort.Selection) {

@@ -15,7 +15,7 @@ const (
 	chunkBitCount      = 12
 	bucketsPerChunk    = 1 << chunkBitCount
 	// A packedBuilder merges its recent records when they are minRecentCount, and one in recentRatio of the others.
-	minRecentCount, recentRatio = 1 << 20, 16
+	minRecentCount, recentRatio = 1 << 19, 16
 )
 
 // packedTable is an immutable map from a uniform 64-bit hash to a short byte string. It takes about 7 bytes beside

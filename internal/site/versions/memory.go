@@ -19,12 +19,13 @@ const (
 	minLargePatientCount = 10_000
 )
 
-// gcController sets GOGC after each collection, while it has a user.
+// gcController sets GOGC and GOMEMLIMIT after each collection, while it has a user.
 type gcController struct {
 	mutex                 sync.Mutex
 	userCount, buildCount int
-	// originalPercent is the GOGC without a user.
+	// originalPercent and originalLimit are GOGC and GOMEMLIMIT without a user.
 	originalPercent int
+	originalLimit   int64
 	isWatching      bool
 }
 
@@ -33,7 +34,7 @@ var processGC gcController
 // LimitGarbage lowers GOGC, while the heap is large, until restore is called. It suits a process with one site.
 func LimitGarbage() (restore func()) { return processGC.addUser(0) }
 
-// lowerGCPercent is LimitGarbage with at most buildGCPercent.
+// lowerGCPercent is LimitGarbage with at most buildGCPercent. Each call counts as one build, so a build must not nest them.
 func lowerGCPercent() (restore func()) { return processGC.addUser(1) }
 
 func (c *gcController) addUser(buildCount int) (remove func()) {
@@ -45,11 +46,12 @@ func (c *gcController) changeCounts(userDelta, buildDelta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.userCount == 0 {
-		c.originalPercent = debug.SetGCPercent(buildGCPercent)
+		c.originalPercent, c.originalLimit = debug.SetGCPercent(buildGCPercent), debug.SetMemoryLimit(-1)
 	}
 	c.userCount, c.buildCount = c.userCount+userDelta, c.buildCount+buildDelta
 	if c.userCount == 0 {
 		debug.SetGCPercent(c.originalPercent)
+		debug.SetMemoryLimit(c.originalLimit)
 	} else {
 		c.applyPercent()
 	}
@@ -57,10 +59,21 @@ func (c *gcController) changeCounts(userDelta, buildDelta int) {
 
 // applyPercent requires c.mutex and a user.
 func (c *gcController) applyPercent() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	metrics.Read(samples)
-	if percent := c.computePercent(samples[0].Value.Uint64()); percent != int(samples[1].Value.Uint64()) {
-		debug.SetGCPercent(percent) // It stops the world.
+	getSample := func(index int) uint64 { return samples[index].Value.Uint64() }
+	liveBytes, overheadBytes := getSample(0), getSample(3)-getSample(4)-getSample(5)-getSample(6)
+	percent, limit := c.computePercent(liveBytes), c.originalLimit
+	if c.buildCount > 0 && percent < buildGCPercent {
+		// Without a limit the runtime keeps a further tenth of the heap resident. It leaves 3% of a limit unused.
+		limit = min(limit, int64(liveBytes*uint64(100+percent+3)/100+overheadBytes))
+	}
+	if percent != int(getSample(1)) || limit != int64(getSample(2)) { // Each of these stops the world.
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
 	}
 	if !c.isWatching {
 		c.isWatching = true

@@ -150,7 +150,6 @@ func (v *Store) replaceNewest(ctx context.Context, task Task[rebuildInput, *stag
 
 // applyRebuild stages the successor of previous. If rebuild has a name, the result must have the same one.
 func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*stagedVersion, error) {
-	defer lowerGCPercent()()
 	previous.DropTallies()
 	head := previous.Head
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)

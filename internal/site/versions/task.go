@@ -84,6 +84,7 @@ func (e taskError) Unwrap() error { return e.cause }
 // Run returns the result of the task on store. It wraps ErrWorkerFailed if the process that ran it gave none.
 func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input) (result Result, err error) {
 	if store.workers == nil {
+		defer lowerGCPercent()()
 		return t.execute(ctx, store, input)
 	}
 	fileBytes, isKnown := store.findLargestFileSize()
