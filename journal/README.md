@@ -38,6 +38,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [What runs during an import's hold](import-hold.md) | current |
 | [The size of a site's evidence directory](archived-versions.md) | current |
 | [The speed of the guard and of the catalog](guard-speed.md) | current |
+| [The memory of the guard](guard-memory.md) | current |
 | [The sections of a packet, under the guard and the budget](packet-sections.md) | current |
 | [Regimens, `after` and `ecog` at a site](refined-profiles.md) | current |
 | [Exact counts or noise](noise.md) | current |

@@ -52,6 +52,6 @@ Each is one run, and the changes were not measured apart. The digests of the dec
 
 ## What stands in the way
 
-- **A dense import of 200,000 patients misses 4 GB.** 10,000 such patients give 1.7 million releases, and one takes about 300 bytes with its indexes, of which 112 are its sketch and query. The target leaves about 120 bytes in all.
+- **A dense import of 200,000 patients missed 4 GB** by far, until the history was [paged](guard-memory.md). 10,000 such patients give 1.7 million releases, and one takes about 300 bytes with its indexes, of which 112 are its sketch and query. The target leaves about 120 bytes in all.
 - **The import's CPU is unchanged.** For 40,000 patients on one thread, the decisions take 30% of it, matching and summarizing 27%, sections 21% and the export 6%. No function of the guard has over 6% of its own.
   With a dense panel, the search for conflicts takes 36%, on the lines that first read a candidate list, a key's slot or an overflow entry. The host took 55 to 68% of the processors, which hides any gain below a tenth.

@@ -98,7 +98,8 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 12
           # Both requests allow for 200,000 patients, and this one for a withdrawal (Memory in docs/site.md).
-          resources: {requests: {cpu: 100m, memory: 3Gi}}
+          # With a dense panel, request 5Gi here and 4Gi for refresh, and 10Gi more storage for each year.
+          resources: {requests: {cpu: 100m, memory: 2Gi}}
           securityContext: *container-security
           volumeMounts:
             - {name: site, mountPath: /var/lib/oncopool}
@@ -115,7 +116,7 @@ spec:
                 ONCOPOOL_ACTOR=schedule oncopool site refresh --config site/node.toml --if-due & wait
               done
           env: [{name: CHECK_INTERVAL_SECONDS, value: "3600"}]
-          resources: {requests: {cpu: 10m, memory: 3Gi}}
+          resources: {requests: {cpu: 10m, memory: 2Gi}}
           securityContext: *container-security
           volumeMounts:
             - {name: site, mountPath: /var/lib/oncopool}
