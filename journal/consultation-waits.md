@@ -39,3 +39,6 @@ A right answer comes before the p99, so **the rule stays, and the target of 1 s 
 
 Two causes were removed: [parts held their credit](bugs/bug-waiting-parts-hold-credit.md) while they waited for the exact query, and a site that resumed just as the wait ended gave 503.
 A part that starts after 0.9 s and needs a silent site still fails, because its gather is too short to call that site late.
+
+Six cold runs of 4,000 consultations at the peak then had none failed or incomplete, with seeds 4313, 4323 and 4333 twice each, on 32 cores. Those seeds had failed 3, 1 and 9, and 4, 0 and 5. The p99 stayed at 2,043 to 2,050 ms.
+The earlier build did not run beside them, and the two fixes were not measured apart. The answers were not checked.

@@ -35,6 +35,19 @@ The rule in those rows would also have refused the end of one large burst. It no
 
 Holding a refusal, to slow a client that ignores `Retry-After`, was not built. It would also delay the failover from one starved coordinator.
 
+## Result
+
+`oncopool load` on new clusters, alternating twice. Cells are the answers a second, without the first 2 s and the last 3 s. No run saved a needless escalation or a violation.
+
+| load | 9b5498c0 | after |
+|---|---|---|
+| 1,400/s, Go clients | 8, 8 | 350, 286 |
+| 1,400/s, a plain client that ignores `Retry-After` | 293, 185 | 470, 358 |
+| 1,400/s, a plain client | not run | 526, 459 |
+| failed calls of 2,700 in a cold start at 450/s, plain client | 19, 289 | 308, 828 |
+
+**The last row is probably a cost.** A cold network is overloaded at that rate for its first seconds, and a call that gets `sustained` no longer tries again when it has warmed up.
+
 ## The Python client
 
 Its rules for overload had [shown no gain](bugs/bug-python-hedges-sustain-overload.md#overload-reports). 200 clients sent 1,300 calls a second for 10 s to the changed coordinators:
@@ -46,6 +59,7 @@ Its rules for overload had [shown no gain](bugs/bug-python-hedges-sustain-overlo
 | with the Go client's rule for `sustained`, instead of them or beside them | 1.23, 1.29 | 207, 197 |
 
 So the rules stay, and it needs no further one: they already make it wait for `Retry-After`.
+The tester's script with a paused region then passed at each of its rates, up to a core that was 99% busy. It ran once.
 
 ## What is left
 
