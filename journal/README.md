@@ -138,6 +138,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [What an entry does under its mutex, and for each site](entry-cost.md) | current |
 | [The faster design on one machine](speed-on-one-machine.md) | current |
 | [The faster design on separate machines](speed-on-separate-machines.md) | current |
+| [Faults at 2,000 sites](faults-at-2000-sites.md) | current |
 | [The size of a node, and its cost per round](node-size.md) | current |
 | [The disk operations of a site](site-disk-operations.md) | current |
 | [Measurements on separate machines](field-measurements.md) | current |

@@ -48,7 +48,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 	var restoreID uint64
 	var err error
 	if min(request.BoundExcess, request.DroppedExcess) < 0 || max(request.BoundExcess, request.DroppedExcess) > evidence.UnknownBound ||
-		 len(request.EnrolmentID) > maxEnrolmentIDLength {
+		len(request.EnrolmentID) > maxEnrolmentIDLength {
 		return result, fmt.Errorf("a registration has a bound excess of 0 to %d, and an enrolment id of at most %d bytes", evidence.UnknownBound, maxEnrolmentIDLength)
 	}
 	if request.Catalog != nil {
