@@ -45,6 +45,25 @@ Allowances of 0.3 gave 2% in the first column, but raised the escalations with 3
 The blocks' reach is ignored where the intercept shows unknown stages. That took the escalations of two therapies with 40% unknown lines from 35 back to 22%, and the wrong sets with one rival from 4 to 8%.
 The patterns add little here, but are the only estimate for disjoint lines at sites that prescribe alike.
 
+## Unequal sites and isolated therapies
+
+The regimes above give all sites the same mix of lines. If a site that gives a therapy more often also has more patients in its line, the intercept is positive without any unknown stage.
+Cells are the percent of 100 cohorts of 12 / 40 sites that suggest the leader alone. Each arm's size varies by up to 40% among the sites, and there are two therapies.
+
+| the blocks' reach counts | wrong: a line with 26% | with 40% | with 50% | right: 40% unknown lines, leader in 15% of the courses | in 30% |
+|---|---|---|---|---|---|
+| only without an intercept | 89 / 84 | 81 / 99 | 97 / 100 | 59 / 75 | 77 / 52 |
+| also below a third | 63 / 24 | 81 / 99 | 97 / 100 | 59 / 75 | 77 / 52 |
+| and with a slope of 2 deviations | 50 / 11 | 63 / 31 | 85 / 78 | 57 / 74 | 76 / 51 |
+| **and with one of 1** | 19 / 3 | 29 / 4 | 67 / 44 | 53 / 65 | 74 / 46 |
+| and with any positive slope | 2 / 0 | 5 / 1 | 31 / 14 | 29 / 37 | 69 / 29 |
+| always | 0 / 0 | 1 / 0 | 8 / 0 | 0 / 0 | 64 / 11 |
+
+A leader with a quarter of the courses of a line with 40% stays at 92 / 67 under every row: its loss at one site is less than that of chance.
+
+If the first line has a single therapy, all second-line therapies lose the same overlap, which counted as common. A therapy that keeps hardly any overlap while others do is now **isolated**,
+and its share of the courses limits the others' reach. That took such leaders from 67 to 98% to 0. It is not applied if the isolated therapy has failed, or every second-line question without a line would escalate.
+
 ## The limit
 
 With allowances of 2, a limit of 0.75 took the wrong sets of a line with 60% of the patients from 35 to 6%, and 0.6 leaves 30%.

@@ -136,9 +136,9 @@ func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluatio
 		}
 		therapy := evaluations[index][0].therapy
 		components := therapy.evaluateComponents(lenient)
-		if assessment := assessRegimen(components); assessment.Standing.IsRankable() && !addsToTargetedRow(therapy, p, assessments) {
+		if assessment := assessRegimen(components); assessment.Standing.IsRankable() {
 			doubtful := p.findDoubtfulFailure(therapy)
-			assessment.IsAvoidable = doubtful.isAdjuvant && assessment.Standing != StandingTargeted
+			assessment.IsAvoidable = doubtful.isAdjuvant && (assessment.Standing != StandingTargeted || addsToRequiredRow(therapy, p, assessments))
 			assessment.Objection, assessment.RequiredFor = cmp.Or(doubtful.doubt, describeUnnamedDrug(doubtful.Name)), ""
 			assessment.Note = "A prior therapy may rule it out."
 			assessments[index], evaluations[index] = assessment, components
@@ -146,15 +146,15 @@ func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluatio
 	}
 }
 
-// addsToTargetedRow reports whether the regimen t only adds chemotherapy to a row that is given for a matched finding under either reading.
-// That row then keeps a worse therapy from being suggested. assessments follows p.therapies.
-func addsToTargetedRow(t *Therapy, p *patient, assessments []Assessment) bool {
+// addsToRequiredRow reports whether the regimen t only adds chemotherapy to a row that is a standard
+// for a matched finding by itself, under either reading. assessments follows p.therapies.
+func addsToRequiredRow(t *Therapy, p *patient, assessments []Assessment) bool {
 	if !p.IsRegimenLevel() {
 		return false
 	}
 	targetedDrugs := slices.DeleteFunc(slices.Clone(t.listDrugs()), drug.Drug.IsCytotoxic)
 	for index := range p.therapies {
-		isSuitable := assessments[index].Standing == StandingTargeted && assessments[index].FormatObjection() == ""
+		isSuitable := assessments[index].Standing == StandingTargeted && assessments[index].RequiredFor != "" && assessments[index].FormatObjection() == ""
 		lacksDrug := func(d drug.Drug) bool { return !slices.Contains(p.therapies[index].listDrugs(), d) }
 		if isSuitable && len(targetedDrugs) > 0 && len(p.therapies[index].Slots) == 1 && !slices.ContainsFunc(targetedDrugs, lacksDrug) {
 			return true

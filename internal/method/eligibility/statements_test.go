@@ -85,7 +85,7 @@ func TestAnswerByClassNamesTheRegimenForAnUntargetedFinding(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUntargetedDoubtAboutAnAdjuvantCourseIsAvoidable(t *testing.T) {
+func TestDoubtAboutAnAdjuvantCourseIsAvoidableUnlessItConcernsTheStandard(t *testing.T) {
 	network := definition.DefaultDefinition()
 	for _, test := range []struct {
 		text, name  string
@@ -93,6 +93,8 @@ func TestOnlyAnUntargetedDoubtAboutAnAdjuvantCourseIsAvoidable(t *testing.T) {
 	}{
 		{"regimen | COAD | | adjuvant FOLFOX | line=1", "FOLFOX", true},
 		{"regimen | LUAD | EGFR L858R | adjuvant osimertinib | line=1", "osimertinib", false},
+		{"regimen | LUAD | EGFR L858R | adjuvant cisplatin | line=1", "osimertinib + platinum + pemetrexed", true},
+		{"regimen | LUAD | EGFR exon 20 insertion | adjuvant cisplatin | line=1", "amivantamab + platinum + pemetrexed", false},
 		{"regimen | COAD | | bevacizumab; VEGFR TKI |", "regorafenib", false},
 	} {
 		actual := assessRow(require.Value(network.NormalizeProfile(parseStatedProfile(test.text), nil)), test.name)

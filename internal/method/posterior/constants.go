@@ -160,11 +160,11 @@ const (
 	minOrdinaryReach, confinedDeviation = 0.33, 1.5
 )
 
-// Constants of Posterior.StratumBound in method 5. journal/stratum-bound-leaders.md has the measurements behind them.
+// Constants of Posterior.Reaches in method 5. journal/stratum-bound-leaders.md has the measurements behind them.
 const (
-	// minTransferableReach lies above the reach of one of two equal strata, and below that of a split of 9 to 1 between them, which is ordinary confounding.
-	minTransferableReach = 0.6
-	// No therapy is bound unless the overlaps exceed minStratifiedShare of those without strata.
+	// MinTransferableReach lies above the reach of one of two equal strata, and below that of a split of 9 to 1 between them, which is ordinary confounding.
+	MinTransferableReach = 0.6
+	// No therapy is bound unless the overlaps exceed minStratifiedShare of those without strata. One is isolated below that share of the overlap that others keep.
 	minStratifiedShare = 0.15
 	// maxChanceLossShare is the share of an overlap beyond which its loss shows courses of unknown stage or line.
 	maxChanceLossShare = 0.1
@@ -273,7 +273,7 @@ var Version5Constants = slices.Concat(Constants, []document.Constant{
 	{Name: "pattern_deviation", Value: patternDeviation},
 	{Name: "likelihood_exponent", Value: likelihoodExponent},
 	{Name: "cancelled_error_share", Value: cancelledErrorShare},
-	{Name: "min_transferable_reach", Value: minTransferableReach},
+	{Name: "min_transferable_reach", Value: MinTransferableReach},
 	{Name: "min_stratified_share", Value: minStratifiedShare},
 	{Name: "min_peer_affinity", Value: minPeerAffinity},
 })

@@ -17,14 +17,14 @@ type strataLayout struct {
 	peers []document.TherapySet
 }
 
-// setStratumBound sets Reaches, StratumBound and StratumPeers. blockReaches is the result of allowForConfinement.
+// setStratumBound sets Reaches, StratumPeers and IsolatedShares. blockReaches is the result of allowForConfinement.
 func (p *Posterior) setStratumBound(m *model, blockReaches []float64, layout *strataLayout) {
 	// No therapy loses less than the share that is common to all.
-	var overlapSum, fullOverlapSum int64
+	var overlapSum, fullOverlapSum, evenPairSum int64
 	commonLossShare := 1 - minStratifiedShare
 	for _, therapy := range m.therapies {
 		c := m.sumStrataCells(therapy)
-		overlapSum, fullOverlapSum = overlapSum+c.unweightedOverlap, fullOverlapSum+c.fullOverlap
+		overlapSum, fullOverlapSum, evenPairSum = overlapSum+c.unweightedOverlap, fullOverlapSum+c.fullOverlap, evenPairSum+c.evenPairs
 		loss, deviation := c.computeOverlapLoss()
 		commonLossShare = min(commonLossShare, (loss+deviation)/(convertToFloat(c.fullOverlap)+epsilon))
 	}
@@ -32,23 +32,23 @@ func (p *Posterior) setStratumBound(m *model, blockReaches []float64, layout *st
 	if float64(overlapSum) <= minStratifiedShare*float64(fullOverlapSum) {
 		return
 	}
-	p.Reaches = make([]float64, len(p.Estimates))
+	p.Reaches, p.IsolatedShares = make([]float64, len(p.Estimates)), make([]float64, len(p.Estimates))
+	p.StratumPeers = make([]document.TherapySet, len(p.Estimates))
 	for index, therapy := range m.therapies {
 		c := m.sumStrataCells(therapy)
+		overlap := convertToFloat(c.unweightedOverlap)
+		if overlap+math.Sqrt(overlap+1) < minStratifiedShare*(1-commonLossShare)*convertToFloat(c.fullOverlap) {
+			// The sum of fullOverlap and evenPairs is the number of courses.
+			p.IsolatedShares[therapy] = float64(c.fullOverlap+c.evenPairs) / float64(fullOverlapSum+evenPairSum)
+		}
 		lower, upper := c.lossTrend.computeInterceptLimits()
 		reach := min(c.computePooledReach(min(commonLossShare, upper)), layout.patternReaches[index])
-		// Only the blocks' estimate works for two therapies, which lose the same overlap. It takes their courses of unknown stage for a confinement.
-		if lower <= maxChanceLossShare {
+		// Only the blocks' estimate works for two therapies, which lose the same overlap. It takes their courses of unknown stage for a confinement,
+		// but those seldom bring it below minOrdinaryReach.
+		if lower <= maxChanceLossShare || blockReaches[index] < minOrdinaryReach {
 			reach = min(reach, blockReaches[index])
 		}
 		p.Reaches[therapy] = reach
-		p.StratumBound.AddIf(therapy, reach < minTransferableReach)
-	}
-	if p.StratumBound == 0 {
-		return
-	}
-	p.StratumPeers = make([]document.TherapySet, len(p.Estimates))
-	for index, therapy := range m.therapies {
 		for peer := range layout.peers[index].All() {
 			p.StratumPeers[therapy] |= 1 << m.therapies[peer]
 		}
@@ -98,7 +98,11 @@ func (t *lossTrend) computeInterceptLimits() (lower, upper float64) {
 		return 0, 1
 	}
 	slope := covariance / xVariance
-	deviation := math.Sqrt(max(yVariance-float64(slope*covariance), 0) / (blockCount - 2) * (1 + x*x/xVariance))
-	intercept := y - float64(slope*x)
-	return intercept - deviation, max(intercept, 0) + float64(deviation/2)
+	residualVariance := max(yVariance-float64(slope*covariance), 0) / (blockCount - 2)
+	intercept, deviation := y-float64(slope*x), math.Sqrt(residualVariance*(1+x*x/xVariance))
+	// Courses of unknown stage give no slope. A confinement gives one, and also an intercept if the size of its strata varies among the sites.
+	if slope <= math.Sqrt(residualVariance/xVariance) {
+		lower = intercept - deviation
+	}
+	return lower, max(intercept, 0) + float64(deviation/2)
 }

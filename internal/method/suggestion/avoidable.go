@@ -7,7 +7,8 @@ import (
 )
 
 // avoidObjections returns the leading set, and the therapies that its selection has left out. If the set has a member with IsAvoidable, it
-// is replaced by the set without all such therapies, provided that the first of that one is a member too. It then suits under either reading.
+// is replaced by the set without all such therapies, provided that the first of that one is a member too, or is the
+// standard for a finding in place of a targeted leader. It then suits under either reading.
 func (r *rules) avoidObjections() (c choice, omitted document.TherapySet) {
 	c.Selection = r.chooseLeadingSet(0)
 	for therapy := range r.Assessments {
@@ -17,7 +18,12 @@ func (r *rules) avoidObjections() (c choice, omitted document.TherapySet) {
 		return c, 0
 	}
 	alternative := choice{Selection: r.chooseLeadingSet(omitted)}
-	if len(alternative.Therapies) == 0 || !slices.Contains(c.Therapies, alternative.Therapies[0]) {
+	if len(alternative.Therapies) == 0 {
+		return c, 0
+	}
+	first := alternative.Therapies[0]
+	isStandard := (r.targeted & omitted).Contains(c.Therapies[0]) && r.Assessments[first].RequiredFor != ""
+	if !isStandard && !slices.Contains(c.Therapies, first) {
 		return c, 0
 	}
 	for _, therapy := range c.Therapies {

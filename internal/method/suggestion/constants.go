@@ -76,6 +76,7 @@ const (
 	standingEligible  = "eligible"
 	standingTargeted  = "targeted"
 	standingOffTarget = "off_target"
+	standingFailed    = "failed"
 )
 
 // ReasonPartnerNotRanked is the reason of a row whose results are those of a combination that cannot be suggested.

@@ -8,10 +8,10 @@ import (
 )
 
 // chooseLeadingSet tells the selection which therapies would cause a veto, so that a small row of them need not compete.
-// It treats the therapies of omitted as not allowed.
+// The therapies of omitted are neither allowed nor rivals.
 func (r *rules) chooseLeadingSet(omitted document.TherapySet) posterior.Selection {
 	constraints := r.getConstraints()
-	constraints.Allowed &^= omitted
+	constraints.Allowed, constraints.Rivals = constraints.Allowed&^omitted, constraints.Rivals&^omitted
 	// A completion understates the rate of a therapy that only the missing sites gave, so its wide interval must count.
 	constraints.Exempt = r.targeted | r.fit.Observed&^r.heardFit.Observed
 	for therapy := range r.getRanked().All() {

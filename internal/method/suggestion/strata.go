@@ -12,25 +12,40 @@ import (
 
 const stratumAdvice = "State the stage and the line."
 
-// getStratumBound returns the therapies whose lead need not hold in the patient's stage and line.
+// findStratumBound returns the therapies whose lead need not hold in the patient's stage and line, and the reach of each.
 // A finding carries its therapy across strata, as it does across cancer types.
-func (r *rules) getStratumBound() (bound document.TherapySet) {
-	if r.SpansStrata {
-		for therapy := range (r.heardFit.StratumBound &^ r.targeted).All() {
-			bound.AddIf(therapy, r.Assessments[therapy].RequiredFor == "")
+func (r *rules) findStratumBound() (bound document.TherapySet, reaches [document.MaxTherapyCount]float64) {
+	fit := r.heardFit
+	if !r.SpansStrata {
+		return 0, reaches
+	}
+	// No other therapy reaches the strata of an isolated one. A patient in whom it has failed is past them.
+	sharedReach := 1.0
+	for therapy, share := range fit.IsolatedShares {
+		if r.Assessments[therapy].Standing != standingFailed {
+			sharedReach -= share
 		}
 	}
-	return bound
+	for therapy, reach := range fit.Reaches {
+		if fit.IsolatedShares[therapy] == 0 {
+			reach = min(reach, sharedReach)
+		}
+		isExempt := fit.StratumPeers[therapy] == 0 || r.targeted.Contains(therapy) || r.Assessments[therapy].RequiredFor != ""
+		reaches[therapy] = reach
+		bound.AddIf(therapy, reach < posterior.MinTransferableReach && !isExempt)
+	}
+	return bound, reaches
 }
 
 // coverStrata extends the leading set of c until its members were given in the strata of minCoveredShare of the patients. It returns a veto if it cannot.
 // omitted holds the therapies that the selection of c has left out.
 func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
-	bound, coveredShare := r.getStratumBound(), 0.0
+	bound, reaches := r.findStratumBound()
+	coveredShare := 0.0
 	for added := c.Therapies; slices.ContainsFunc(added, bound.Contains); {
 		for _, therapy := range added {
 			if (bound &^ omitted).Contains(therapy) {
-				coveredShare += r.heardFit.Reaches[therapy]
+				coveredShare += reaches[therapy]
 				omitted |= r.heardFit.StratumPeers[therapy] & bound
 			}
 		}
@@ -50,7 +65,7 @@ func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
 	for _, therapy := range c.Therapies {
 		c.stratumBound.AddIf(therapy, bound.Contains(therapy))
 	}
-	if index := r.findGeneralMember(c.Therapies, bound); index > 0 && bound.Contains(c.Therapies[0]) && r.heardFit.Reaches[c.Therapies[0]] < minFirstReach {
+	if index := r.findGeneralMember(c.Therapies, bound); index > 0 && bound.Contains(c.Therapies[0]) && reaches[c.Therapies[0]] < minFirstReach {
 		c.Therapies = slices.Concat(c.Therapies[index:index+1], c.Therapies[:index], c.Therapies[index+1:])
 	}
 	return c
@@ -75,5 +90,5 @@ func (d *Decision) describeBoundMember(therapy int) string {
 	if !d.stratumBound.Contains(therapy) {
 		return ""
 	}
-	return "It was given in only some of these patients' stages or lines, and is suggested only for those. " + stratumAdvice
+	return "It was given mainly or only in some of these patients' stages or lines, and is suggested only for those. " + stratumAdvice
 }

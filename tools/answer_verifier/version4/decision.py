@@ -215,23 +215,31 @@ class DecisionVersion5(Decision):
         avoidable = {t.index for t in self.therapies if t.avoidable}
         if not avoidable.isdisjoint(selection.members):
             alternative = self.select_among_others(partners, avoidable)
-            if alternative.members and alternative.members[0] in selection.members:
+            is_targeted = selection.members[0] in self.targeted & avoidable
+            if any(t in selection.members or is_targeted and self.therapies[t].required_for for t in alternative.members[:1]):
                 selection, omitted, self.avoided = alternative, avoidable, avoidable.intersection(selection.members)
         profile = self.evidence.document["profile"]
-        if not (profile.get("stage") and profile.get("line")):
-            self.bound = {t for t in self.evidence.heard_fit.bound.reach if t not in self.targeted and not self.therapies[t].required_for}
-        return self.cover_strata(selection, partners, omitted)
+        reach = {} if profile.get("stage") and profile.get("line") else self.compute_reaches()
+        self.bound = {t for t in reach if reach[t] < 0.6 and t not in self.targeted and not self.therapies[t].required_for}
+        return self.cover_strata(selection, partners, omitted, reach)
+
+    def compute_reaches(self) -> dict[int, float]:
+        strata, shared = self.evidence.heard_fit.bound, 1.0
+        for t, share in strata.isolated.items():
+            if self.therapies[t].standing != "failed":
+                shared -= share
+        return {t: reach if t in strata.isolated else min(reach, shared) for t, reach in strata.reach.items()}
 
     def find_general_member(self, members: tuple[int, ...], partners: list[set[int]]) -> int | None:
         excluded = self.bound.union(self.foreign, *(partners[m] for m in members if m in self.bound))
         return next((m for m in members if m not in excluded and self.evidence.fit.courses[m] >= 20), None)
 
-    def cover_strata(self, selection: Selection, partners: list[set[int]], omitted: set[int]) -> Selection:
+    def cover_strata(self, selection: Selection, partners: list[set[int]], omitted: set[int], reach: dict[int, float]) -> Selection:
         strata, added, covered = self.evidence.heard_fit.bound, selection.members, 0.0
         while not self.bound.isdisjoint(added):
             for t in added:
                 if t in self.bound - omitted:
-                    covered, omitted = covered + strata.reach[t], omitted | strata.peers[t] & self.bound
+                    covered, omitted = covered + reach[t], omitted | strata.peers[t] & self.bound
             if covered >= 0.9 or self.find_general_member(added, partners) is not None:
                 break
             further = self.select_among_others(partners, omitted)
@@ -242,7 +250,7 @@ class DecisionVersion5(Decision):
                 return Selection()
             selection = Selection(members, min(selection.probability, further.probability))
         general = self.find_general_member(selection.members, partners)
-        if general is None or selection.members[0] not in self.bound or strata.reach[selection.members[0]] >= 0.5:
+        if general is None or selection.members[0] not in self.bound or reach[selection.members[0]] >= 0.5:
             return selection
         return replace(selection, members=tuple(dict.fromkeys((general, *selection.members))))
 
@@ -251,7 +259,7 @@ class DecisionVersion5(Decision):
         exempt = self.targeted | {t.index for t in self.therapies if t.required_for} | (fit.observed - self.evidence.heard_fit.observed)
 
         def select_without(vetoing: set[int]) -> Selection:
-            return SelectorVersion5(fit, self.rankable - omitted, self.targeted, partners, exempt, vetoing).select_leading_set(self.foreign)
+            return SelectorVersion5(fit, self.rankable - omitted, self.targeted - omitted, partners, exempt, vetoing).select_leading_set(self.foreign)
 
         objected = {t for t in self.ranked if self.therapies[t].objection}
         selection = select_without(objected)

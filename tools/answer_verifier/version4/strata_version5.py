@@ -10,10 +10,11 @@ from .sums import Cell
 
 @dataclass(frozen=True)
 class BoundTherapies:
-    """reach and peers have an item for each bound therapy."""
+    """reach and peers have an item for each therapy of the model, and isolated for each isolated one."""
 
     reach: dict[int, float] = field(default_factory=dict)
     peers: dict[int, set[int]] = field(default_factory=dict)
+    isolated: dict[int, float] = field(default_factory=dict)
 
 
 class OverlapLoss:
@@ -34,8 +35,9 @@ class OverlapLoss:
         if xx <= 0.04 * x * x:
             return 0, 1
         slope = xy / xx
-        d, intercept = sqrt(max(yy - slope * xy, 0) / (n - 2) * (1 + x * x / xx)), y - slope * x
-        return intercept - d, max(intercept, 0) + d / 2
+        v = max(yy - slope * xy, 0) / (n - 2)
+        d, intercept = sqrt(v * (1 + x * x / xx)), y - slope * x
+        return intercept - d if slope <= sqrt(v / xx) else 0, max(intercept, 0) + d / 2
 
     def compute_reach(self, common: float) -> float:
         even = to_real(self.EP) + 1
@@ -50,9 +52,10 @@ def find_bound_therapies(cells: Cells, block_reaches: Vector, layout: StrataLayo
     for i, (t, loss) in enumerate(zip(cells.therapies, losses)):
         lower, upper = loss.compute_intercept_limits()
         reach = min(loss.compute_reach(min(common, upper)), layout.pattern_reaches[i])
-        if lower <= 0.1:
+        if lower <= 0.1 or block_reaches[i] < 0.33:
             reach = min(reach, block_reaches[i])
-        if reach < 0.6:
-            bound.reach[t] = reach
-            bound.peers[t] = {other for other, affinity in zip(cells.therapies, layout.affinity[i]) if affinity > 0.8}
+        bound.reach[t] = reach
+        bound.peers[t] = {other for other, affinity in zip(cells.therapies, layout.affinity[i]) if affinity > 0.8}
+        if to_real(loss.UO) + sqrt(to_real(loss.UO) + 1) < 0.15 * (1 - common) * to_real(loss.FO):
+            bound.isolated[t] = float(loss.FO + loss.EP) / float(sum(other.FO + other.EP for other in losses))
     return bound

@@ -14,7 +14,7 @@ ESCALATION_WARNING_CODES = ("single_site_therapy", "resistance_variant")
 MEMBER_WARNING_CODES = {4: ("prerequisite_unconfirmed", "resistance_variant"), 5: ("prerequisite_unconfirmed", "resistance_variant", "caution")}
 LOWER_BOUND_PREFIXES = {4: "", 5: "At least "}
 STRATUM_ADVICE = "State the stage and the line."
-BOUND_MEMBER_NOTE = "It was given in only some of these patients' stages or lines, and is suggested only for those. " + STRATUM_ADVICE
+BOUND_MEMBER_NOTE = "It was given mainly or only in some of these patients' stages or lines, and is suggested only for those. " + STRATUM_ADVICE
 
 DIMENSION_NAMES: dict[str, str] = {"therapy_level": "regimens", "after": "earlier lines", "ecog": "ECOG"}
 
