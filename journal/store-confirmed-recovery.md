@@ -98,3 +98,9 @@ Debian 12's cloud kernel 6.1 has no such driver. The only signal is thus the tex
 | with the probe too | 244 ms | 327 ms | 5.8 ms |
 
 It closes only the case of a surviving client connection. A snapshot from between the probe and the vote has the same inputs as a pause there, and so has the resume beside a bare majority. It was not adopted.
+
+## The simulation after the later fixes
+
+With the fixes for [a restart during a merge](bugs/bug-restart-during-a-merge-suspends-again.md), [split generations](bugs/bug-presumed-disks-split.md) and [a repeated founding](bugs/bug-repeated-founding.md),
+130,500 schedules of all kinds (seeds from 1,000,000) and 112,000 with rollbacks (seeds from 2,000,000) found nothing.
+The check still allows one further suspension after a restart during the merge, and lets the operator abandon a foreign minority.
