@@ -21,7 +21,7 @@ A pruned import renames it before the site's preload, and checks at the commit t
 
 ## Cost
 
-An import that meets a rebuild is done again, up to five times, and both use memory at once. An import has one more rename and directory sync. Neither was measured.
+An import that meets a rebuild is done again, and both use memory at once. An import has one more rename and directory sync. Neither was measured.
 
 ## Limit
 

@@ -26,7 +26,7 @@ The site sends the stamp only after the store has failed, so an ordinary pause m
 ## Cost
 
 One more round trip on each new stream, which overlaps the first store calls at a start. It was not measured. A site that is cut off from every coordinator gets exit code 1, although it is paused.
-A site that goes back to the earlier release drops the stamp from its settings, and can be paused once more after the next upgrade.
+The earlier release drops the stamp from the settings, so `data_dir` [records it apart](bugs/bug-ended-pause-returns.md).
 
 ## Limit
 

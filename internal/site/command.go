@@ -139,6 +139,9 @@ func (s *site) executePause(ctx context.Context, command *control.Command, actio
 	isDurable := err == nil || s.pause.savedCount.Load() >= pauseCount
 	var copyErr error
 	if !isDurable && !errors.Is(err, ledger.ErrFenced) {
+		if markerErr == nil {
+			s.tasks.Go(func() { s.recordPauseStamp(stamp) })
+		}
 		copyErr = s.streams.savePauseAtCoordinators(ctx, stamp)
 		isDurable = copyErr == nil && markerErr == nil || s.pause.savedCount.Load() >= pauseCount
 	}

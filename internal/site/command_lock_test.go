@@ -52,6 +52,23 @@ func TestWithdrawalsTakeEffectWhileAnImportIsSuspended(t *testing.T) {
 	}
 }
 
+func TestImportSucceedsAfterASeriesOfWithdrawals(t *testing.T) {
+	t.Parallel()
+	const withdrawalCount = 7
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	n.startSite()
+	attemptCount := 0
+	report := require.Value(n.tryImport(formatCases(46), versions.ImportOptions{OnStage: func(name string) {
+		if name == "building the version" && attemptCount < withdrawalCount {
+			require.NoError(t, n.withdrawThree(3*attemptCount))
+			attemptCount++
+		}
+	}}))
+	require.Equal(t, report.WithdrawnCount, 3*withdrawalCount)
+	n.expectPatientCount(getGroupKey(0), 46-3*withdrawalCount)
+}
+
 func TestSiteStartsAndRebuildsWhileABackupIsSuspended(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

@@ -292,6 +292,20 @@ func TestPageServesTLSAndPausesWithoutTheStore(t *testing.T) {
 	}
 }
 
+func TestPageConfirmsAPauseThatOnlyTheCoordinatorsTake(t *testing.T) {
+	n := newPageNetwork(t)
+	n.importCases(formatCases(6))
+	n.startSite()
+	n.store.SetFailure(errors.New("no quorum"))
+	n.provider.QueueUser(newOfficer())
+	c := n.newClient()
+	_, body := c.sendRequest(http.MethodGet, "/auth/login", nil)
+	statusCode, body := c.sendRequest(http.MethodPost, "/pause", url.Values{"csrf_token": {csrfTokenPattern.FindStringSubmatch(body)[1]}})
+	if mode := n.sendCommand(control.Command{IsReadOnly: true}).Mode; statusCode != http.StatusOK || mode != control.ModePaused {
+		t.Errorf("got %d in mode %s:\n%s", statusCode, mode, body)
+	}
+}
+
 func TestSlowActionContinuesAndReportsLater(t *testing.T) {
 	n := newPageNetwork(t)
 	pageConfig := *n.cfg

@@ -20,7 +20,7 @@ type localPause struct {
 	paths []string
 	// requestCount counts the pauses, and savedCount those that the store has confirmed.
 	requestCount, savedCount atomic.Uint64
-	// stamp is that of the last pause that this process has requested or received.
+	// stamp is that of the last pause that this process has requested, received or found in data_dir.
 	stamp atomic.Int64
 	// relayedMutex guards relayedStamp, the highest one that a coordinator has reported.
 	relayedMutex sync.Mutex
@@ -33,6 +33,7 @@ type localPause struct {
 
 func loadLocalPause(cfg *config.Site) (*localPause, error) {
 	pause := &localPause{}
+	pause.stamp.Store(readRecordedStamp(cfg))
 	for _, directory := range []string{cfg.CredentialsDir, cfg.DataDir} {
 		if directory == "" {
 			continue

@@ -155,6 +155,37 @@ func TestPauseSurvivesACopyFromTheSameRunUntilTheSiteIsEnabled(t *testing.T) {
 	n.expectPatientCount(getGroupKey(0), 40)
 }
 
+func TestCopyOfAnEndedPauseHasNoEffectAfterADowngrade(t *testing.T) {
+	t.Parallel()
+	for name, isSavedBeforeDowngrade := range map[string]bool{"the pause is in the store": true, "the pause is only in the marker": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			n.importCases(formatCases(40))
+			s := n.startSite()
+			image := n.takeImage()
+			n.store.SetFailure(errors.New("no quorum"))
+			n.sendCommand(control.Command{Mode: control.ModePaused})
+			s.crash()
+			n.store.SetFailure(nil)
+			if isSavedBeforeDowngrade {
+				n.restoreSnapshot(image)
+				s = n.launchSite(n.cfg, nil)
+				s.waitUntilAttached()
+				n.sendCommand(control.Command{Mode: control.ModeEnabled})
+				s.stop()
+			}
+			// The earlier release ends the pause, and drops the stamp.
+			settings := require.Value(control.ReadLocalSettings(n.cfg))
+			settings.Revision, settings.Mode, settings.PauseStamp = settings.Revision+10, control.ModeEnabled, 0
+			require.NoError(t, datadir.WriteStateFile(filepath.Join(n.cfg.DataDir, datadir.SettingsFileName), settings))
+			require.NoError(t, os.RemoveAll(filepath.Join(n.cfg.DataDir, datadir.PauseFileName)))
+			n.launchSite(n.cfg, nil).waitUntilAttached()
+			n.expectPatientCount(getGroupKey(0), 40)
+		})
+	}
+}
+
 func TestPauseWithoutACopyOutsideTheHostHoldsAndIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

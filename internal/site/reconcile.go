@@ -283,6 +283,7 @@ func (s *site) writeLocalSettings() error {
 	err := datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), s.settings)
 	if s.isLocalCopyInDoubt = err != nil; err == nil {
 		s.witnessRevision()
+		s.recordPauseStamp(s.settings.PauseStamp)
 	}
 	return err
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/datadir"
 )
 
 // A pause is confirmed only when it has a copy outside the site's host, whose directories can go back in time together.
@@ -21,6 +24,22 @@ func (s *site) newPauseStamp() int64 {
 		stamp = max(stamp, settings.PauseStamp+1)
 	}
 	return s.pause.raiseStamp(stamp)
+}
+
+// readRecordedStamp returns the stamp that recordPauseStamp wrote, or 0. An unreadable file can only make an ended pause return.
+func readRecordedStamp(cfg *config.Site) int64 {
+	stamp, _ := datadir.ReadStateFile[int64](filepath.Join(cfg.DataDir, datadir.PauseStampFileName))
+	return stamp
+}
+
+// recordPauseStamp makes later processes ignore the coordinators' copies up to stamp. The marker or the settings in data_dir must have that pause.
+func (s *site) recordPauseStamp(stamp int64) {
+	if stamp <= readRecordedStamp(s.cfg) {
+		return
+	}
+	if err := datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.PauseStampFileName), stamp); err != nil {
+		s.logger.Warn("data_dir does not record the stamp of the pause, so the pause can return after a downgrade", "error", err)
+	}
 }
 
 // receivePauseStamp takes a coordinator's stamp, or 0 after a change of the settings. If the settings lack its pause, the site is paused when it returns.

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -63,6 +66,21 @@ func TestSiteRegistersTheRowsThatAnotherDefinitionCouldRead(t *testing.T) {
 	n.sendCommand(control.Command{})
 	registration := n.readRegistration()
 	require.Equal(t, [2]int32{registration.DroppedExcess, registration.BoundExcess}, [2]int32{16, 0})
+}
+
+// The preceding release stored neither the text nor the number of the rows that it dropped for an unknown drug or diagnosis.
+func TestKnownIssueEarlierImportHidesRowsThatBecomeReadable(t *testing.T) {
+	t.Parallel()
+	n, cases := newTestNetwork(t), formatCases(200)
+	for index := range 10 {
+		cases += fmt.Sprintf("drug-%d,LUAD,IV,1,zorvatinib,PR,\n", index)
+	}
+	require.Value(n.tryImport(cases, versions.ImportOptions{OnExportRead: func(export *importer.Result, _ *definition.Definition) error {
+		export.DependentTerms.Readings = cohort.Readings{}
+		return nil
+	}}))
+	n.startSite()
+	require.KnownIssue(t, n.readRegistration().DroppedExcess >= 10, true, false)
 }
 
 func TestStatusNamesUnreadSymbolsUntilNextImport(t *testing.T) {

@@ -40,6 +40,8 @@ const (
 	RegisteredFileName = "registered.cbor"
 	// RevisionFileName, in credentials_dir, holds a revision of the settings that data_dir has had.
 	RevisionFileName = "settings-revision.cbor"
+	// PauseStampFileName holds the stamp of the last pause that data_dir has had. The preceding release drops that of the settings.
+	PauseStampFileName = "pause-stamp.cbor"
 	// LastBackupFileName is an empty file, whose modification time is the end of the last backup.
 	LastBackupFileName = "last-backup"
 )

@@ -25,13 +25,16 @@ const (
 	lockPollInterval = 100 * time.Millisecond
 	// importLockTimeout bounds the site's wait for another process's commit.
 	importLockTimeout = 5 * time.Second
-	maxAttemptCount   = 5
+	// maxFailureCount bounds the attempts that end with errPossibleConflict.
+	maxFailureCount = 5
 )
 
 var (
 	// ErrImportLocked means that another process has held the import lock for importLockTimeout.
 	ErrImportLocked = fmt.Errorf("another command has held %s for over %v; resume or end it if it is suspended", datadir.ImportLockFileName, importLockTimeout)
 	errHeadReplaced = errors.New("the site rebuilt its evidence during the command, so repeat the command")
+	// errPossibleConflict accompanies a failure that can also have another cause, and then recurs.
+	errPossibleConflict = errors.New("the site's evidence files changed during the command, so repeat the command")
 )
 
 // LockImports waits until no other process rebuilds or commits a version. Closing the result unlocks.
@@ -96,19 +99,25 @@ func RunLocked(ctx context.Context, cfg *config.Site, command func(*HeadSnapshot
 	}
 	snapshot := &HeadSnapshot{cfg, content}
 	if err = command(snapshot); err != nil && !errors.Is(err, errHeadReplaced) && errors.Is(snapshot.checkCurrent(), errHeadReplaced) {
-		return errors.Join(err, errHeadReplaced)
+		return errors.Join(err, errPossibleConflict)
 	}
 	return err
 }
 
-// RepeatAfterRebuild calls attempt again, a few times at most, if it returns an error of RunLocked that a rebuild may have caused.
-func RepeatAfterRebuild(ctx context.Context, attempt func() error) (err error) {
-	for range maxAttemptCount {
-		if err = attempt(); !errors.Is(err, errHeadReplaced) || ctx.Err() != nil {
-			break
+// RepeatAfterRebuild calls attempt again if it returns an error of RunLocked that a rebuild may have caused.
+// errHeadReplaced has no limit, because each one follows the commit of another change.
+func RepeatAfterRebuild(ctx context.Context, attempt func() error) error {
+	for failureCount := 0; ; {
+		err := attempt()
+		if errors.Is(err, errPossibleConflict) {
+			failureCount++
+		} else if !errors.Is(err, errHeadReplaced) {
+			return err
+		}
+		if failureCount == maxFailureCount || ctx.Err() != nil {
+			return err
 		}
 	}
-	return err
 }
 
 // RunIfCurrent calls commit under the import lock, unless the head has changed. commit must be quick, because a withdrawal waits for it.

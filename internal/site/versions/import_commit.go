@@ -84,7 +84,7 @@ func (c *importCommit) storePruned(ctx context.Context, pruned *disclosure.Versi
 		if placed, err := os.Stat(path); err != nil {
 			return err
 		} else if !os.SameFile(placed, written) || !placed.ModTime().Equal(written.ModTime()) {
-			return errHeadReplaced
+			return errPossibleConflict
 		}
 		hold, err := sent.HoldReleases(ctx, c.versions.cfg, staged.Name)
 		if err != nil {
