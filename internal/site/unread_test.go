@@ -68,7 +68,7 @@ func TestSiteRegistersTheRowsThatAnotherDefinitionCouldRead(t *testing.T) {
 	require.Equal(t, [2]int32{registration.DroppedExcess, registration.BoundExcess}, [2]int32{16, 0})
 }
 
-// The preceding release stored neither the text nor the number of the rows that it dropped for an unknown drug or diagnosis.
+// The preceding release did not store the texts of the rows that it dropped for an unknown drug or diagnosis.
 func TestKnownIssueEarlierImportHidesRowsThatBecomeReadable(t *testing.T) {
 	t.Parallel()
 	n, cases := newTestNetwork(t), formatCases(200)
