@@ -15,7 +15,7 @@ The region's sites are then shed: a query waits for the connection, and gets 503
 | 0.6 s | 6 |
 | **1.25 s** | 0 |
 
-**Still open.** After a kill or a power loss, the sites need longer than that to attach, so the entry saves no more escalations than a connected one. After a pause they work at once, and it saves needless ones for up to 1.5 s.
+**Still open.** After a power loss, the sites need longer than that to attach, so the entry saves no more escalations than a connected one. After a kill, a pause or a partition it saves needless ones for up to 1.5 s.
 Only restarts failed without the delay, but an entry cannot tell a power loss from a pause until the connection resumes. The witnesses would have to report it.
 
 **Cost.** Before Linux 6.15, an entry's connection can resume over 3 s after the store nodes'. Queries that need the region then get 503 at that entry.

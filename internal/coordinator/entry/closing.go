@@ -138,9 +138,13 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) *sur
 		}
 		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
 		// A site attaches only while the store is up. One that returns during q is asked, but q neither awaits nor sheds it.
-		if wasOffline := q.startedAt < site.offlineUntil && received.firstRequestIndex == 0; wasOffline && m.mayHideReturn(site, q.startedAt, now) {
+		switch wasOffline := q.startedAt < site.offlineUntil && received.firstRequestIndex == 0; {
+		case !wasOffline:
+		case m.mayHideReturn(site, q.startedAt, now):
 			state = siteUnknown
-		} else if wasOffline && now >= storeReturnedAt+offlineDelay {
+		case site.mayHaveReturnedBefore(q.startedAt, now):
+			state = m.observeSite(site, now)
+		case now >= storeReturnedAt+offlineDelay:
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}

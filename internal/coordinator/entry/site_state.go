@@ -55,6 +55,9 @@ type siteTracker struct {
 	recoveredAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it. Afterwards it is when that state ended.
 	offlineUntil time.Duration
+	// The site's region was last unreachable after its response at hiddenSince. hiddenUntil is responseTimeout
+	// after the end of that time, because a relay's current presence can follow the responses that the fault delayed.
+	hiddenSince, hiddenUntil time.Duration
 	// resumedAt is when a relay last reported a new or resumed stream.
 	resumedAt time.Duration
 	// backloggedAt is when a relay last replaced a report of the site's backlog, or 0. backlogObserver is that relay.
@@ -260,19 +263,26 @@ func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now 
 // isAwaitingSite reports whether site, which has no stream to the relay, has had no time to attach. Either the relay
 // is recovering, or the site's streams all worked until their relays went down, and are still open.
 // The end of a process closes all its streams, so they count as open only if one has outlasted the site's last stream to this relay.
-// A relay's recovery does not explain a failure that a running relay has observed.
+// A relay's recovery does not explain a failure that a running relay has observed, or the silence of every stream to other relays.
 func (r *RelayConn) isAwaitingSite(site *siteTracker) bool {
 	closedAt, hasClosed := r.closeTimesBySite[site]
 	hasOutlasted := func(other *RelayConn) bool {
 		return !hasClosed || max(other.respondedAt, other.presenceAt) > closedAt+responseTimeout
 	}
 	isMoving := len(site.workingRelays) == len(site.relays) && slices.ContainsFunc(site.relays, hasOutlasted)
-	return isMoving || r.presence.IsRecovering && !site.isFailureObserved && !slices.Contains(r.presence.LostSites, site.name)
+	hasFailed := site.isFailureObserved || len(site.relays) > 0 && len(site.workingRelays) == 0
+	return isMoving || r.presence.IsRecovering && !hasFailed && !slices.Contains(r.presence.LostSites, site.name)
 }
 
 // updateSite returns the state of site, and makes it offline if it has lacked a stream for offlineDelay.
 func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 	state := d.observeSite(site, now)
+	if state == siteUnknown && !d.isRegionResponding(site.region, now) && d.mayRegionBeUp(site.region, now) {
+		if now >= site.hiddenUntil {
+			site.hiddenSince = d.getRegionResponseTime(site.region)
+		}
+		site.hiddenUntil = now + responseTimeout
+	}
 	switch {
 	case state == siteOnline:
 		site.offlineUntil = min(site.offlineUntil, now+stalePresenceTime)
@@ -292,15 +302,29 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 	return state
 }
 
-// mayHideReturn reports whether an offline site may have attached to its region unnoticed: no relay there has responded
-// after since, and one of them has not been down since its last response, or has been alive for the witnesses since then.
-func (d *detector) mayHideReturn(site *siteTracker, since, now time.Duration) bool {
-	home := d.regions[site.region].home
-	hasResponded := func(peer *peerTracker) bool { return peer.getResponseTime() >= since }
-	mayBeUp := func(peer *peerTracker) bool {
-		return (peer.downAt == 0 || peer.aliveAt > peer.downAt) && d.getPeerState(peer, now) != peerDown
+// getRegionResponseTime returns the time of the last response or presence of the region's relays, or 0.
+func (d *detector) getRegionResponseTime(region string) (respondedAt time.Duration) {
+	for _, peer := range d.regions[region].home {
+		respondedAt = max(respondedAt, peer.getResponseTime())
 	}
-	return !slices.ContainsFunc(home, hasResponded) && slices.ContainsFunc(home, mayBeUp)
+	return respondedAt
+}
+
+// mayRegionBeUp reports whether one of the region's relays has not been down since its last response, or has been alive for the witnesses since then.
+func (d *detector) mayRegionBeUp(region string, now time.Duration) bool {
+	return slices.ContainsFunc(d.regions[region].home, func(peer *peerTracker) bool {
+		return (peer.downAt == 0 || peer.aliveAt > peer.downAt) && d.getPeerState(peer, now) != peerDown
+	})
+}
+
+// mayHideReturn reports whether an offline site may have attached to its region unnoticed: the region may be up, and no relay there has responded after since.
+func (d *detector) mayHideReturn(site *siteTracker, since, now time.Duration) bool {
+	return d.getRegionResponseTime(site.region) < since && d.mayRegionBeUp(site.region, now)
+}
+
+// mayHaveReturnedBefore reports whether the site was behind an unreachable region at startedAt, and works now or may be about to be reported.
+func (s *siteTracker) mayHaveReturnedBefore(startedAt, now time.Duration) bool {
+	return s.hiddenSince < startedAt && startedAt < s.hiddenUntil && (now < s.hiddenUntil || s.hasWorkingStream(now))
 }
 
 // isFailureConfirmed reports whether a failed site has been so for offlineDelay, in the view of a connected entry.

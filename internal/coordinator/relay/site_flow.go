@@ -88,7 +88,7 @@ func (f *siteFlow) getQueueAge(at time.Duration) time.Duration {
 // getAdvanceTime returns the time of the last reply that shows a queue to advance. The replies to one round
 // have the same latency in a queue too, so the site's own delay explains them only while no later request has exceeded it.
 func (f *siteFlow) getAdvanceTime(now time.Duration) time.Duration {
-	if f.getQueueAge(now) > f.window.constantLatency+latencyTolerance {
+	if f.getQueueAge(now) > f.window.getMaxOwnLatency() {
 		return f.repliedAt
 	}
 	return f.advancedAt

@@ -26,6 +26,8 @@ type requestWindow struct {
 	// constantLatency is 0, or the latency of a request without a queue before it, which every later one has had too.
 	// A queue makes the latency rise or fall, so that is the site's own delay.
 	constantLatency time.Duration
+	// isDelayRepeated is set if constantLatency is that of an isolated request, and the site had its own delay before it too.
+	isDelayRepeated bool
 }
 
 func (w *requestWindow) getSize() uint64 {
@@ -43,7 +45,7 @@ func (w *requestWindow) recordReply(request *sentRequest, latency, previousLaten
 		w.baseLatency = latency
 	}
 	if isStep := latency > previousLatency+minQueueingDelay && !w.isActive; isStep || request.isIsolated {
-		w.constantLatency = latency
+		w.constantLatency, w.isDelayRepeated = latency, request.isIsolated && w.hasOwnDelay()
 	} else if (latency - w.constantLatency).Abs() > latencyTolerance {
 		w.constantLatency = 0
 	}
@@ -62,3 +64,12 @@ func (w *requestWindow) recordReply(request *sentRequest, latency, previousLaten
 
 // hasOwnDelay reports whether the site takes gather.MinSiteTimeout for each reply, without a queue.
 func (w *requestWindow) hasOwnDelay() bool { return w.constantLatency >= gather.MinSiteTimeout }
+
+// getMaxOwnLatency returns the latency above which a request has waited in a queue. One round proves no
+// delay of the site's own. A repeated one does, and such a delay varies from one request to the next.
+func (w *requestWindow) getMaxOwnLatency() time.Duration {
+	if w.isDelayRepeated && w.hasOwnDelay() {
+		return 2 * w.constantLatency
+	}
+	return w.constantLatency + latencyTolerance
+}

@@ -229,6 +229,35 @@ func TestSiteThatDiesBesideAPausedCoordinatorFailsNoQuery(t *testing.T) {
 	}
 }
 
+// Only the relay in the backup region has seen the site fall silent, and the restarted ones recover.
+func TestSiteThatPausesWhileItsCoordinatorsRestartFailsNoQuery(t *testing.T) {
+	for _, delay := range []time.Duration{-500 * time.Millisecond, 0, 500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			site, restarted := c.hospitals[0].node, c.coordinators[:coordinatorsPerRegion]
+			var responses []*response
+			require.NoError(t, c.runScenario(func(driver *task) {
+				c.sendLoad(driver, *outageRate, 6*time.Second)
+				site.hadFault = true
+				c.schedule(time.Second+delay, func() { site.setPaused(true) })
+				for _, node := range restarted {
+					node.hadFault = true
+					c.schedule(time.Second, node.killProcess)
+					c.schedule(1600*time.Millisecond, node.startProcess)
+				}
+				for index := range 80 {
+					entry := c.coordinators[coordinatorsPerRegion+index%(len(c.coordinators)-coordinatorsPerRegion)]
+					responses = append(responses, c.submitQuery(entry, c.newQuery(rareIndex)))
+					driver.sleep(70 * time.Millisecond)
+				}
+				c.waitForResults(driver)
+			}))
+			requireNoFailure(t, responses, responses[0].sentAt+time.Second)
+		})
+	}
+}
+
 // There is one path, and the rounds stand for those of a large network and its queues. A relay's timeout is then half of the gather.
 func TestPowerLossWithLongRoundsFailsNoQuery(t *testing.T) {
 	for name, listHosts := range map[string]func(*hospital) []*host{

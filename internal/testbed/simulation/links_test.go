@@ -82,6 +82,63 @@ func TestSiteWithAConstantDelayIsLate(t *testing.T) {
 	requireNoFailure(t, settled, 0)
 }
 
+// A request often takes longer than the previous one, although no queue delays it.
+func TestSiteWithAVariableDelayIsLate(t *testing.T) {
+	for _, rate := range []float64{2, *outageRate} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			var settled []*response
+			require.NoError(t, c.runScenario(func(driver *task) {
+				c.sendLoad(driver, rate, 4*time.Second)
+				site := c.hospitals[0].node
+				site.hadFault = true
+				for index := range 60 {
+					site.extraDelay = time.Duration(1100+c.random.IntN(300)) * time.Millisecond
+					if responses := c.sendLoad(driver, rate, 500*time.Millisecond); index >= 20 {
+						settled = append(settled, responses...)
+					}
+				}
+				c.waitForResults(driver)
+			}))
+			requireNoFailure(t, settled, 0)
+		})
+	}
+}
+
+// The path heals while the entry's last proof of the failure is still valid, and queries wait for the region.
+func TestHealedPathSavesNoEscalationForAReturnedSite(t *testing.T) {
+	for name, listHosts := range map[string]func(*cluster) []*host{
+		"site":   func(c *cluster) []*host { return []*host{c.hospitals[0].node.host} },
+		"region": func(c *cluster) []*host { return c.listRegionHosts(0) },
+	} {
+		for _, kind := range outageKinds {
+			t.Run(name+"/"+kind.name, func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
+				o := &outage{cluster: c, kind: kind}
+				var results []*response
+				require.NoError(t, c.runScenario(func(driver *task) {
+					driver.sleep(4 * time.Second)
+					o.scheduleSteps(listHosts(c), 0, 15*time.Second)
+					c.sendLoad(driver, *outageRate/3, o.endsAt-500*time.Millisecond, c.coordinators[:coordinatorsPerRegion]...)
+					c.setPathCut(0, 1, true)
+					c.schedule(4*time.Second, func() { c.setPathCut(0, 1, false) })
+					driver.sleep(3 * time.Second)
+					for range 60 {
+						results = append(results, c.submitQuery(c.findCoordinator("r001-c0"), c.newQuery(rareIndex)))
+						driver.sleep(50 * time.Millisecond)
+					}
+					c.waitForResults(driver)
+				}))
+				require.NoError(t, results[len(results)-1].err)
+				escalations := slices.DeleteFunc(results, func(result *response) bool { return result.err != nil || result.record.Decision.HasFigures() })
+				require.Equal(t, len(escalations), 0)
+			})
+		}
+	}
+}
+
 func TestSiteThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
 	t.Parallel()
 	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
