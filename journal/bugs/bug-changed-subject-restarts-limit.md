@@ -6,8 +6,13 @@
 
 **Fix.** A requester without a history starts with a copy of the longest one under the token's `sub`, `uid` or `oid`. People can edit the other identifying claims, so those link nothing.
 
-**Limit.** A digest depends on the name, so a repeated profile counts once more. A change between two other claims, or of `sub` itself, leaves no link in the token.
+**Limit.** A digest depends on the name, so a repeated profile counts once more. A change of `sub` itself leaves no link in the token.
 
-**Test.** `TestChangedSubjectKeepsTheProfileLimit`.
+**Open.** At a limit of 20, a model tester got 25 profiles across `email` to `sub` and across `upn` to `oid`, and 35 across `sub` to `oid` and back. Two fixes were rejected on paper:
 
-**Cost.** If a token has such a second name, the daily read of its [role](bug-jwt-holds-both-roles.md) has a second read beside it, and one more for each name until the requester has a history.
+- Linking `email` and `upn` puts the read below before the first query of nearly every JWT.
+- Merging into an existing history undoes `token reset-limit`, and keeps charging one person for another if a numeric `sub` equals a colleague's numeric subject.
+
+**Test.** `TestChangedSubjectKeepsTheProfileLimit` and `TestKnownIssueSubjectChangeFromAnotherClaimRestartsTheLimit`.
+
+**Cost.** If a token has such a second name, its first request to each coordinator process waits for [one round trip](bug-first-jwt-query-waits-for-role.md) to the store.

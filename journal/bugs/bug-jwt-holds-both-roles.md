@@ -4,7 +4,7 @@ A model tester submitted queries and read packets in turn, with a clinician JWT 
 
 **Cause.** Only an issued clinician token excluded the other role. No registry lists JWTs.
 
-**Fix.** An issued token excludes a JWT of the other role, under each name that the JWT carries. A clinician's JWT is accepted only once a register of its requester holds the role until the JWT's expiry or later.
+**Fix.** An issued token excludes a JWT of the other role, under each name that the JWT carries. A request with a clinician's JWT succeeds only once a register of its requester holds the role until the JWT's expiry or later.
 Each request of an auditor reads the registers of its names. A write holds the role for at least a day, so hourly tokens need one write a day.
 
 | attempt | outcome |
@@ -17,5 +17,5 @@ Each request of an auditor reads the registers of its names. A write holds the r
 
 **Test.** `TestIssuedAuditorTokenExcludesAClinicianJWT`, `TestAuditorJWTWaitsForTheClinicianJWTToExpire`, `TestEveryUseOfAClinicianJWTExcludesTheAuditorRoleUntilItsExpiry` and `TestIssuedTokenExcludesTheOtherRoleUnderEveryName`.
 
-**Cost.** A clinician with a JWT waits for one store read a day at each coordinator, and for a swap at the first of them. That is usually the sign-in, but a query behind a rotating load balancer. The latency was not measured.
+**Cost.** A clinician with a JWT needs one store read a day at each coordinator, and a swap at the first of them, [while the request runs](bug-first-jwt-query-waits-for-role.md).
 Each request of an auditor with a provider's name reads the store, and a change of role takes up to a day.

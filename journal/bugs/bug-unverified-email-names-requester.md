@@ -4,8 +4,8 @@
 
 **Cause.** Only the officer's page checked the claim.
 
-**Fix.** `selectSubject`, which both use, checks it.
+**Fix.** `selectSubject`, which both use, refuses a value that is not true.
 
 **Test.** `TestEmailNamesThePersonOnlyIfVerified`.
 
-**Cost.** A provider that omits the claim needs another `subject_claim`.
+**Limit.** The API accepts a token [without the claim](bug-email-without-verified-claim-is-refused.md).

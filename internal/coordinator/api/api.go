@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/attestations"
@@ -201,6 +202,8 @@ type caller struct {
 	receivedAt      time.Time
 	// authenticationTime counts against the request's timeout. The time that its body takes to arrive does not.
 	authenticationTime time.Duration
+	// roleUpdate is nil, or the pending result of recordClinicianRole.
+	roleUpdate <-chan singleflight.Result
 	// forwarded is nil unless another coordinator has received and authorized the request.
 	forwarded *forwardedRequest
 	// adjustQuery is nil, or completes the Query of a part of a consultation.
@@ -242,11 +245,15 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		}
 		receivedAt := time.Now()
 		session, err := s.authorizeRequest(request, rule)
+		var roleUpdate <-chan singleflight.Result
+		if err == nil {
+			roleUpdate, err = s.recordClinicianRole(request.Context(), &session)
+		}
 		if err != nil {
 			s.reportError(request, err).write(writer)
 			return
 		}
-		authorized := &caller{session: session, request: request, receivedAt: receivedAt, authenticationTime: time.Since(receivedAt)}
+		authorized := &caller{session: session, request: request, receivedAt: receivedAt, authenticationTime: time.Since(receivedAt), roleUpdate: roleUpdate}
 		if rule.asksSites && acceptsHeartbeats(request) {
 			authorized.heartbeatWriter = writer
 			s.sendHeartbeat(writer)
@@ -267,6 +274,9 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 			defer cancel()
 		}
 		output, err := handler(ctx, input)
+		if err == nil {
+			err = getCaller(ctx).awaitRoleUpdate()
+		}
 		if err != nil {
 			return nil, s.reportError(getCaller(ctx).request, err)
 		}

@@ -80,6 +80,9 @@ func (s *server) forwardRequest(w http.ResponseWriter, authorized *caller) {
 	if errors.Is(err, mesh.ErrAbandoned) && request.Method != http.MethodGet {
 		panic(http.ErrAbortHandler)
 	}
+	if err == nil && response.Status < http.StatusBadRequest {
+		err = authorized.awaitRoleUpdate()
+	}
 	if err != nil {
 		s.convertError(markUnavailable(err)).write(w)
 		return

@@ -16,7 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// The registry lists no JWT. So a clinician's JWT is accepted only once a register of its requester holds
+// The registry lists no JWT. So a request with a clinician's JWT succeeds only once a register of its requester holds
 // the role until the JWT's expiry or later, and each request of an auditor reads that register.
 const (
 	// roleKeyPrefix precedes a folded requester. The register holds the end of the clinician role, in decimal Unix seconds.
@@ -46,21 +46,18 @@ func parseRoleEnd(data []byte) (time.Time, error) {
 	return time.Unix(seconds, 0), err
 }
 
-// checkRoleChange records the role of a clinician's JWT, and refuses an auditor whose recorded clinician role has not ended.
+// checkRoleChange refuses an auditor whose recorded clinician role has not ended.
 func (s *server) checkRoleChange(ctx context.Context, session *auth.Session) error {
-	switch {
-	case session.Role == auth.RoleClinician && session.IsFromProvider():
-		return s.recordClinicianRole(ctx, session)
-	case session.Role == auth.RoleAuditor && s.authenticator.HasProviderName(session.Requester()):
-		ctx, cancel := context.WithTimeout(ctx, roleStoreTimeout)
-		defer cancel()
-		var checks errgroup.Group
-		for _, name := range session.ListValidNames() {
-			checks.Go(func() error { return s.checkClinicianRoleEnded(ctx, name) })
-		}
-		return checks.Wait()
+	if session.Role != auth.RoleAuditor || !s.authenticator.HasProviderName(session.Requester()) {
+		return nil
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, roleStoreTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for _, name := range session.ListValidNames() {
+		checks.Go(func() error { return s.checkClinicianRoleEnded(ctx, name) })
+	}
+	return checks.Wait()
 }
 
 func (s *server) checkClinicianRoleEnded(ctx context.Context, name string) error {
@@ -79,30 +76,53 @@ func (s *server) checkClinicianRoleEnded(ctx context.Context, name string) error
 	return nil
 }
 
-// recordClinicianRole needs the store only if the cached role ends before session. A new requester then also inherits the profiles of its earlier names.
-func (s *server) recordClinicianRole(ctx context.Context, session *auth.Session) error {
-	key := roleCacheKey{roleKeyPrefix + auth.FoldRequester(session.Requester()), s.authenticator.GetRestoreID()}
-	expiry := time.Unix(session.ExpiresAt.Unix(), 0)
-	if end, isCached := s.roles.endsByKey.Load(key); isCached && !end.(time.Time).Before(expiry) {
+// recordClinicianRole starts to record the role of a clinician's JWT, unless the cached role lasts as long as session.
+// The request runs meanwhile, and roleUpdate, if it is not nil, must succeed before its response.
+// At its first request to this process, a new requester inherits the profiles of its earlier names.
+func (s *server) recordClinicianRole(ctx context.Context, session *auth.Session) (roleUpdate <-chan singleflight.Result, err error) {
+	if session.Role != auth.RoleClinician || !session.IsFromProvider() {
+		return nil, nil
+	}
+	requester, expiry := session.Requester(), time.Unix(session.ExpiresAt.Unix(), 0)
+	key := roleCacheKey{roleKeyPrefix + auth.FoldRequester(requester), s.authenticator.GetRestoreID()}
+	end, isCached := s.roles.endsByKey.Load(key)
+	if isCached && !end.(time.Time).Before(expiry) {
+		return nil, nil
+	}
+	startUpdate := func(name string, update func(context.Context) error) <-chan singleflight.Result {
+		return s.roles.updates.DoChan(name, func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roleStoreTimeout) // Other requests share the update.
+			defer cancel()
+			if err := update(ctx); err != nil {
+				return nil, markUnavailable(fmt.Errorf("record the role of %s: %w", requester, err))
+			}
+			return nil, nil
+		})
+	}
+	if !isCached {
+		inherited := <-startUpdate(fmt.Sprint(key), func(ctx context.Context) error {
+			return s.limiter.InheritHistory(ctx, requester, session.ListEarlierNames())
+		})
+		if inherited.Err != nil {
+			return nil, inherited.Err
+		}
+		s.roles.endsByKey.LoadOrStore(key, time.Time{})
+	}
+	return startUpdate(fmt.Sprint(key, expiry), func(ctx context.Context) error {
+		end, err := s.extendClinicianRole(ctx, key.registerKey, expiry)
+		if err == nil {
+			s.roles.endsByKey.Store(key, end)
+		}
+		return err
+	}), nil
+}
+
+// awaitRoleUpdate may be called once, and returns within roleStoreTimeout of the request's authorization.
+func (c *caller) awaitRoleUpdate() error {
+	if c.roleUpdate == nil {
 		return nil
 	}
-	_, err, _ := s.roles.updates.Do(fmt.Sprint(key, expiry), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roleStoreTimeout) // Other requests share the update.
-		defer cancel()
-		var end time.Time
-		var updates errgroup.Group
-		updates.Go(func() error { return s.limiter.InheritHistory(ctx, session.Requester(), session.ListEarlierNames()) })
-		updates.Go(func() (err error) {
-			end, err = s.extendClinicianRole(ctx, key.registerKey, expiry)
-			return err
-		})
-		if err := updates.Wait(); err != nil {
-			return nil, markUnavailable(fmt.Errorf("record the role of %s: %w", session.Requester(), err))
-		}
-		s.roles.endsByKey.Store(key, end)
-		return nil, nil
-	})
-	return err
+	return (<-c.roleUpdate).Err
 }
 
 // extendClinicianRole returns the end in the register, which is then no earlier than expiry.

@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -151,6 +154,19 @@ func (l *Limiter) InheritHistory(ctx context.Context, requesterName string, earl
 		return nil
 	}
 	if err := l.waitForMigration(ctx); err != nil {
+		return err
+	}
+	// One round trip settles the usual cases: the requester has a history, or no earlier name has one.
+	hasHistory := make([]bool, 1+len(earlierNames))
+	var reads errgroup.Group
+	for index, name := range append([]string{requesterName}, earlierNames...) {
+		reads.Go(func() error {
+			register, err := l.store.ReadRegister(ctx, keyPrefix+auth.FoldRequester(name))
+			hasHistory[index] = len(register.Data) > 0
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil || hasHistory[0] || !slices.Contains(hasHistory, true) {
 		return err
 	}
 	_, err := kv.UpdateRegister(ctx, l.store, keyPrefix+auth.FoldRequester(requesterName), func(data []byte) ([]byte, error) {

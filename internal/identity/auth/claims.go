@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -59,6 +60,14 @@ func (c claimSet) listIdentifiers(path string) (identifiers []string) {
 	return identifiers
 }
 
+// checkEmailVerified requires email_verified to be true, as a boolean or a string. Some providers let a person enter any address.
+func (c claimSet) checkEmailVerified() error {
+	if isVerified, _ := strconv.ParseBool(strings.Trim(string(c["email_verified"]), `"`)); !isVerified {
+		return fmt.Errorf("%w: claim \"email_verified\" is not true; verify the address, or choose another subject_claim", ErrNoAccess)
+	}
+	return nil
+}
+
 // selectSubject returns an identifier that a person's ID tokens and access tokens share. Their sub claims can differ:
 // Okta puts the login name in an access token's, and Microsoft Entra ID gives each application its own.
 // A token without that identifier is refused, because its sub would make a second requester of the person.
@@ -72,9 +81,11 @@ func (i *issuer) selectSubject(claims claimSet) (string, error) {
 		subjectClaim = "oid"
 	}
 	subjectClaim = cmp.Or(subjectClaim, "sub")
-	// Some providers let a person enter any address.
-	if subjectClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
-		return "", fmt.Errorf("%w: claim \"email_verified\" is not true; verify the address, or choose another subject_claim", ErrNoAccess)
+	// email_verified is optional, and a provider such as Entra ID sends the address in its directory without it.
+	if subjectClaim == "email" && claims["email_verified"] != nil {
+		if err := claims.checkEmailVerified(); err != nil {
+			return "", err
+		}
 	}
 	identifiers := claims.listIdentifiers(subjectClaim)
 	if len(identifiers) != 1 {

@@ -151,7 +151,13 @@ func TestEmailNamesThePersonOnlyIfVerified(t *testing.T) {
 	provider, settings := startProvider(t, "north")
 	settings.SubjectClaim = "email"
 	authenticator := startAuthenticator(t, kvmemory.New(), "", settings)
-	for isVerified, expected := range map[any]error{true: nil, "true": nil, false: ErrNoAccess, "false": ErrNoAccess, nil: ErrNoAccess} {
+	for isVerified, expected := range map[any]error{true: nil, "true": nil, "True": nil, false: ErrNoAccess, "false": ErrNoAccess, "": ErrNoAccess} {
 		checkToken(t, signToken(t, provider, jwt.MapClaims{"email": "lee@north.example", "email_verified": isVerified}), expected, authenticator)
 	}
+}
+
+func TestEmailOfAProviderWithoutEmailVerifiedNamesThePerson(t *testing.T) {
+	provider, settings := startProvider(t, "north")
+	settings.SubjectClaim = "email"
+	checkToken(t, signToken(t, provider, jwt.MapClaims{"email": "lee@north.example"}), nil, startAuthenticator(t, kvmemory.New(), "", settings))
 }

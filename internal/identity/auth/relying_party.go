@@ -44,6 +44,12 @@ func (p *RelyingParty) FinishSignIn(ctx context.Context, signIn SignIn, state, c
 	if err := token.Claims(&claims); err != nil {
 		return Person{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
+	// Unlike the API, a relying party also refuses a token without email_verified.
+	if p.issuer.SubjectClaim == "email" {
+		if err := claims.checkEmailVerified(); err != nil {
+			return Person{}, err
+		}
+	}
 	var person Person
 	if names := slices.Concat(claims.listIdentifiers("name"), claims.listIdentifiers("preferred_username"), claims.listIdentifiers("email")); len(names) > 0 {
 		person.Name = names[0]
