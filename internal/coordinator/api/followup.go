@@ -67,7 +67,7 @@ func (s *server) newFollowUpRequest(ctx context.Context, isRequested bool) *foll
 
 // listIndexNames returns the index names that save the request together with the new answer proposed.
 func (r *followUpRequest) listIndexNames(proposed *answer.Record) []string {
-	if r == nil || !followup.IsNeeded(proposed) {
+	if !followup.IsNeeded(proposed) {
 		return nil
 	}
 	r.proposed = proposed

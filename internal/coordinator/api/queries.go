@@ -127,6 +127,9 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		if notify := getCaller(ctx).onProposal; notify != nil {
 			notify(proposed)
 		}
+		if followUp == nil {
+			return append(listRecentNames(), s.followUps.ListUnrequestedNames(proposed)...), nil
+		}
 		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
 	}
 	record, err := s.submitWithinLimits(lookupContext, query)

@@ -69,6 +69,23 @@ func TestEarlierReleaseSeesNoFollowUpWhoseProfileItWouldMisread(t *testing.T) {
 	})
 }
 
+// That release would open a later request itself, but asks no site for a follow-up with an "ended" entry.
+func TestUnrequestedFollowUpEndsOnlyForTheEarlierRelease(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, n *network) {
+		const bodyFormat = `{"query_id": "adjuvant", "follow_up": %v, "profile": {"cancer_type": "LUAD", "prior_therapies": ["adjuvant carboplatin"]}}`
+		n.submitQuery("plain", false)
+		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries", fmt.Sprintf(bodyFormat, false))
+		names := require.Value(n.store.ListIndex(t.Context(), "follow-up/", 10))
+		require.Equal(t, strings.Join(names, " "), "follow-up/request/adjuvant//ended/earlier-release")
+		n.expectState("adjuvant", client.FollowUpNone)
+		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries", fmt.Sprintf(bodyFormat, true))
+		n.expectState("adjuvant", client.FollowUpPending)
+		n.setAbsence(evidence.ReasonNone, 0)
+		time.Sleep(time.Minute)
+		n.expectAttemptCount(1, 1)
+	})
+}
+
 func TestRenamedTherapyIsNoChange(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, n *network) {
 		const smallHolder = holderCount

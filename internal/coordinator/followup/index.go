@@ -18,6 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -35,6 +36,8 @@ const (
 	carrierPrefix = "follow-up/write/"
 
 	endedKey = "ended"
+	// causeEarlierRelease ends a follow-up only for the earlier release, which runs until priorNameNetworkVersion.
+	causeEarlierRelease, priorNameNetworkVersion = "earlier-release", 5
 	// maxRequestEntryCount is far above the two entries for each query of a consultation.
 	maxRequestEntryCount = 256
 
@@ -87,6 +90,15 @@ func (s *Service) ListRequestNames(first *answer.Record, grant auth.Grant) []str
 	}
 	// A worker of the earlier release would read a name such as "adjuvant carboplatin" as a failed class, and ask for another patient.
 	return []string{entry.formatName(), s.formatEventName(eventClosed, queryID) + hiddenOpeningSuffix}
+}
+
+// ListUnrequestedNames returns the index names to save with an answer whose follow-up is not requested.
+// A later request could reach the earlier release, whose worker would then misread the profile.
+func (s *Service) ListUnrequestedNames(first *answer.Record) []string {
+	if config.GetNetworkVersion() >= priorNameNetworkVersion || s.hasOnlyTherapyNames(first.Inputs.Profile.PriorTherapies) || !IsNeeded(first) {
+		return nil
+	}
+	return []string{requestEntry{first.Inputs.QueryID, endedKey, causeEarlierRelease}.formatName()}
 }
 
 // hasOnlyTherapyNames reports whether each of names is one of the network's therapies.
@@ -144,7 +156,7 @@ func (entries requestEntries) findRequest(first *answer.Record) (found request) 
 	requesterKey := hashRequester(first.Inputs.Requester)
 	for _, entry := range entries {
 		switch {
-		case entry.queryID != first.Inputs.QueryID:
+		case entry.queryID != first.Inputs.QueryID, entry.key == endedKey && entry.value == causeEarlierRelease:
 		case entry.key == endedKey:
 			found.endCause = entry.value
 		case entry.key == requesterKey:
