@@ -189,10 +189,15 @@ func TestPendingPauseStopsAPublication(t *testing.T) {
 	n.importCases(formatCases(40))
 	s := n.startSite()
 	// The pause arrives after the reconciliation has read the settings, and before it publishes the import.
-	var isStored atomic.Bool
+	// The site can start that reconciliation as soon as the head is on disk, before the import asks for it.
+	var isIntercepted atomic.Bool
+	isStored := func() bool {
+		head := require.Value(s.site.versions.ReadHead())
+		return head.GetName().Number == 2
+	}
 	paused := make(chan error, 1)
 	n.interceptCall.Store(new(func(_ string, call transport.Call, _ []byte, execute func()) {
-		if call.Kind != wire.KindReadRegistration || !isStored.CompareAndSwap(true, false) {
+		if call.Kind != wire.KindReadRegistration || !isStored() || isIntercepted.Swap(true) {
 			execute()
 			return
 		}
@@ -206,7 +211,7 @@ func TestPendingPauseStopsAPublication(t *testing.T) {
 		})
 		execute()
 	}))
-	require.Value(n.tryImport(formatCases(40, 4), versions.ImportOptions{OnStage: func(name string) { isStored.Store(name == "publishing") }}))
+	require.Value(n.tryImport(formatCases(40, 4), versions.ImportOptions{}))
 	require.NoError(t, <-paused)
 	require.Equal(t, n.readRegistration().EvidenceVersion, 1)
 }
