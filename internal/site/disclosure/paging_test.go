@@ -103,6 +103,24 @@ func TestHistoryKeepsFewBytesOfAReleaseInMemory(t *testing.T) {
 	runtime.KeepAlive(h)
 }
 
+// With a dense panel, 200,000 patients exceed the target of 4 GB by over half of a version's 1.15 GB. That size takes
+// 20 minutes, so this test measures the cause: a version shares no memory with its predecessor, however few decisions differ.
+func TestKnownIssueWithdrawalDoublesTheMemoryOfDenseEvidence(t *testing.T) {
+	courses, directory := listDenseCourses(1500, 0), t.TempDir()
+	input := BuildInput{Number: 1, Courses: courses, Definition: testDefinition, Key: testKey}
+	require.NoError(t, require.Value(Build(input)).WriteFile(filepath.Join(directory, "1")))
+	heapBefore := measureHeap()
+	served := require.Value(Open(filepath.Join(directory, "1"), testKey))
+	servedBytes := measureHeap() - heapBefore
+	input.Number, input.Previous, input.Withdrawn = 2, served, []uint64{GetPseudonym(testKey, courses[0].PatientID)}
+	rebuilt := require.Value(require.Value(Rebuild(input)).MoveToFile(filepath.Join(directory, "2")))
+	addedBytes := measureHeap() - heapBefore - servedBytes
+	runtime.KeepAlive(input)
+	require.Equal(t, rebuilt.PatientCount(), served.PatientCount()-1)
+	t.Logf("the served version takes %.0f bytes, and the withdrawal of one patient adds %.0f", servedBytes, addedBytes)
+	require.KnownIssue(t, addedBytes < servedBytes/2, true, false)
+}
+
 func TestPackedTableEqualsAMapThroughMergesAndItsFile(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))

@@ -31,7 +31,7 @@ func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 		h.addRelease(&s, cohort.Query{}, 0, nil)
 		patientMasks = append(patientMasks, patientMask)
 	}
-	candidateCount := 0
+	maxCandidateCount := 0
 	for _, patientMask := range patientMasks[:3000] {
 		for range 1 + random.IntN(2) {
 			patientMask ^= 1 << random.IntN(patientCount)
@@ -43,9 +43,11 @@ func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 		for _, c := range h.appendConflicts(nil, &s, func(releaseReference) bool { return true }) {
 			isFound[c.index] = true
 		}
+		var candidates []uint32
 		for _, key := range h.patientSets.keys {
-			candidateCount += len(h.patientSets.indexesOf.appendValues(nil, key))
+			candidates = h.patientSets.indexesOf.appendValues(candidates, key)
 		}
+		maxCandidateCount = max(maxCandidateCount, len(candidates))
 		for index, other := range patientMasks {
 			if bits.OnesCount64(patientMask^other) < minDistance && !isFound[uint32(index)] {
 				t.Fatalf("the patients %b have no conflict with %b", patientMask, other)
@@ -53,7 +55,7 @@ func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 		}
 	}
 	// The earlier lists by patient had up to 6 times 127 candidates, beside those that they had overflowed.
-	if mean := candidateCount / 3000; mean > 6*127 {
-		t.Errorf("a search reads %d candidates on average, expected at most %d", mean, 6*127)
+	if maxCandidateCount > 6*127 {
+		t.Errorf("a search reads %d candidates, expected at most %d", maxCandidateCount, 6*127)
 	}
 }
