@@ -23,7 +23,7 @@ import (
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
 
-// workerDeferralTimeout bounds how long the queries that need a site get 503 while it cannot apply its settings. It then counts as offline.
+// workerDeferralTimeout bounds how long the queries that need a site get 503 while it cannot apply its settings. It then counts as missing.
 const workerDeferralTimeout = 2 * time.Minute
 
 // errPreparingEvidence is the site's problem from the recovery of its budget to the end of that reconciliation.
@@ -108,6 +108,9 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		if errors.Is(view.err, ledger.ErrNotAcquired) {
 			s.view.Store(&siteView{s.view.Load().settings, errPreparingEvidence})
 		}
+		if s.isSuspended.Load() { // The store responds, so the site's own rebuild is what requests now wait for.
+			s.startDeferralTimeout()
+		}
 		if err = s.publish(ctx); err != nil && change != nil {
 			err = fmt.Errorf("the settings are saved, but the site could not publish under them: %w", err)
 		}
@@ -121,7 +124,10 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	}
 	// After any other error the registered version keeps serving, unless it breaks the settings.
 	switch mustNotAnswer := s.isSuspended.Load() || s.isOutdated(s.current.Load()); {
-	case mustNotAnswer && (isUnanswered(err) || s.isAwaitingWorker(err)):
+	case mustNotAnswer && isUnanswered(err):
+		s.deferralDeadline.Store(nil)
+		s.suspendAnswering()
+	case mustNotAnswer && s.isAwaitingWorker(err):
 		s.suspendAnswering()
 	case mustNotAnswer:
 		s.stopAnswering(ctx)
@@ -134,9 +140,6 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	}
 	if s.reconciled.Swap(s.loaded) != s.loaded && s.ownsProcess {
 		go hugepages.CompactHeap() // It releases the version that s.loaded has replaced, and can take seconds on a busy machine.
-	}
-	if err == nil {
-		s.workerFailedAt = time.Time{}
 	}
 	s.view.Store(&siteView{s.view.Load().settings, err})
 	return err
@@ -152,13 +155,11 @@ func (s *site) isAwaitingWorker(err error) bool {
 	if !isRebuildDelayed(err) {
 		return false
 	}
-	if s.workerFailedAt.IsZero() {
-		s.workerFailedAt = s.getTime()
-	}
-	return s.getTime().Sub(s.workerFailedAt) < workerDeferralTimeout
+	s.startDeferralTimeout()
+	return s.canDefer(s.getTime())
 }
 
-// suspendAnswering defers every request until the next serveVersion or stopAnswering. The site keeps its
+// suspendAnswering defers every request until the next serveVersion or stopAnswering, or deferralDeadline. The site keeps its
 // streams, so it counts as shed. Without them it would count as offline, through the network's fault.
 func (s *site) suspendAnswering() {
 	s.servingMutex.Lock()
@@ -319,6 +320,7 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 		next.denied = denied
 		s.current.Store(next)
 		s.isSuspended.Store(false)
+		s.deferralDeadline.Store(nil)
 	}
 	s.servingMutex.Unlock()
 	if isChanged {

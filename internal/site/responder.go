@@ -29,8 +29,10 @@ type responder struct {
 	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
 	current atomic.Pointer[replyCache]
-	// isSuspended is set while current is nil only because the store has not registered the next version.
+	// isSuspended is set while current is nil only because the next version is not built or registered yet.
 	isSuspended atomic.Bool
+	// deferralDeadline is when a suspended site stops deferring requests. It is nil while the site serves, or only waits for the store.
+	deferralDeadline atomic.Pointer[time.Time]
 	packets     packetBatch
 	commitPacer commitPacer
 	// trace is nil while the trace of queries is off. totalSyncTime sums the nanoseconds of the ledger's writes and syncs for it.
@@ -49,8 +51,12 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 	// A site that is stopping says nothing, so that a query that needs it waits for its restart.
 	if cache == nil {
 		r.metrics.countResults(results)
-		if r.isSuspended.Load() {
+		if isSuspended := r.isSuspended.Load(); isSuspended && r.canDefer(now) {
 			sendDeferrals(writer, requests)
+		} else if isSuspended { // A rebuild in progress keeps the reconciliation from closing the streams.
+			for index := range requests {
+				r.writeReply(writer, requests[index].ID, unavailableMessage)
+			}
 		}
 		return
 	}
@@ -83,6 +89,16 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 			r.chargeAndSend(r.selectWriter(writer, &requests[index], now), &requests[index], now, cache, result.entry)
 		}
 	}
+}
+
+// startDeferralTimeout sets r.deferralDeadline unless it is set.
+func (r *responder) startDeferralTimeout() {
+	r.deferralDeadline.CompareAndSwap(nil, new(r.getTime().Add(workerDeferralTimeout)))
+}
+
+func (r *responder) canDefer(now time.Time) bool {
+	deadline := r.deferralDeadline.Load()
+	return deadline == nil || now.Before(*deadline)
 }
 
 func sendDeferrals(writer ReplyWriter, requests []wire.Request) {

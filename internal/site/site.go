@@ -107,8 +107,6 @@ type site struct {
 	isRegistrationInDoubt bool
 	excess                boundExcess
 	witness               pauseWitness
-	// workerFailedAt is zero, or the time since which failed workers keep the site from applying its settings.
-	workerFailedAt time.Time
 	allowanceClock control.AllowanceClock
 }
 

@@ -26,6 +26,8 @@ const (
 	stoppingCommandArgument = "run-stopping-command"
 	// stopMessage, as the content of the file of useWorkers, makes a worker stop itself.
 	stopMessage = "stop"
+	// failWritesMessage makes a worker's writes fail, after it has created a file whose name extends that file's.
+	failWritesMessage = "fail writes"
 )
 
 // exitIfStoppingCommand changes the floor of the site in os.Args[2], if a test has started this binary for that. The process stops itself at its first task.
@@ -52,6 +54,10 @@ func exitIfWorker() {
 		require.Value(0, syscall.Setpgid(0, 0)) // The kernel sends SIGHUP to a process group that is orphaned while a member is stopped.
 		err = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 		time.Sleep(testTimeout)
+	} else if string(message) == failWritesMessage {
+		require.Value(0, os.WriteFile(fmt.Sprint(os.Args[2], ".", os.Getpid()), nil, 0o600))
+		require.Value(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{}))
+		err = versions.RunWorker(context.Background(), os.Stdin, os.Stdout)
 	} else if readErr == nil {
 		err = fmt.Errorf("%s", message)
 	} else {
@@ -213,6 +219,23 @@ func TestSiteReplacesAStoppedWorker(t *testing.T) {
 	require.ErrorContains(t, err, control.ErrTaskTimeout.Error())
 	require.NoError(t, os.Remove(messagePath))
 	require.WaitUntil(t, 2*testTimeout, "another worker has applied the floor", func() bool { return n.readRegistration().EvidenceVersion == 2 })
+}
+
+func TestFailedWriteDelaysTheNextWorker(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.useWorkers()
+	n.importCases(formatCases(40))
+	n.startSite()
+	messagePath := n.workerArguments[1]
+	require.NoError(t, os.WriteFile(messagePath, []byte(failWritesMessage), 0o600))
+	_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Floor: new(41)})
+	require.ErrorContains(t, err, syscall.EFBIG.Error())
+	if workerCount := len(require.Value(filepath.Glob(messagePath + ".*"))); workerCount >= commandAttemptCount {
+		t.Errorf("the site started %d workers, expected fewer than the command's %d attempts", workerCount, commandAttemptCount)
+	}
+	require.WaitUntil(t, testTimeout, "the stream is closed", func() bool { return n.getConn("c0") == nil })
+	require.Equal(t, require.Value(control.SendCommand(versions.OfferProcess(t.Context(), n.cfg), n.cfg, control.Command{})).EvidenceVersion, 2)
 }
 
 func TestShutdownDuringARebuildForfeitsNothing(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -69,6 +70,8 @@ type taskResponse struct {
 	Error  string
 	// ErrorIndex is -1, or an index into taskErrors.
 	ErrorIndex int
+	// IsSystemError is the result of durable.IsSystemError, as after a write to a full disk.
+	IsSystemError bool
 }
 
 // taskError is the error of a task that another process ran. cause is nil or one of taskErrors.
@@ -103,7 +106,7 @@ func (t Task[Input, Result]) Run(ctx context.Context, store *Store, input Input)
 	}
 	// An error outside taskErrors can be due to the limits, the environment or a signal of the command's process.
 	if runInSender == nil || err != nil || response.Error != "" && response.ErrorIndex < 0 {
-		response, err = decodeResponse(store.workers.runTask(ctx, t.name, workerInput{store.cfg.DataDir, store.Secret, request}))
+		response, err = store.workers.runTask(ctx, t.name, workerInput{store.cfg.DataDir, store.Secret, request})
 	}
 	switch {
 	case err != nil:
@@ -175,7 +178,7 @@ func (v *Store) executeTask(ctx context.Context, encodedRequest []byte) ([]byte,
 	result, err := execute(ctx, v.WithDefinition(definition), request.Input)
 	response := taskResponse{Result: wire.Marshal(result), ErrorIndex: slices.IndexFunc(taskErrors, func(target error) bool { return errors.Is(err, target) })}
 	if err != nil {
-		response.Error = err.Error()
+		response.Error, response.IsSystemError = err.Error(), durable.IsSystemError(err)
 	}
 	return wire.Marshal(response), ctx.Err()
 }

@@ -87,25 +87,30 @@ func (v *Store) UseWorkers(options WorkerOptions, network *config.Network, wrapS
 	return err
 }
 
-func (w *workers) runTask(ctx context.Context, name string, input workerInput) ([]byte, error) {
+func (w *workers) runTask(ctx context.Context, name string, input workerInput) (taskResponse, error) {
 	value, _ := w.failures.Load(name)
 	failure, _ := value.(workerFailure)
 	if time.Now().Before(failure.retryAt) {
-		return nil, failure.err
+		return taskResponse{}, failure.err
 	}
-	output, err := w.runProcess(ctx, input, control.TaskTimeouts{Silence: w.silenceTimeout << failure.timeoutCount, Total: workerTaskTimeout << failure.timeoutCount})
-	if err == nil || ctx.Err() != nil {
+	timeouts := control.TaskTimeouts{Silence: w.silenceTimeout << failure.timeoutCount, Total: workerTaskTimeout << failure.timeoutCount}
+	response, err := decodeResponse(w.runProcess(ctx, input, timeouts))
+	switch {
+	case ctx.Err() != nil || err == nil && (!response.IsSystemError || response.ErrorIndex >= 0):
 		w.failures.Delete(name)
-		return output, ctx.Err()
+		return response, ctx.Err()
+	case err == nil: // On a full disk, each further build would fill it again.
+		failure.err = taskError{message: response.Error}
+	default:
+		failure.err = fmt.Errorf("cannot %s: %w (%w); if it lacks memory, raise the site's limit to that of an import", name, ErrWorkerFailed, err)
 	}
-	failure.err = fmt.Errorf("cannot %s: %w (%w); if it lacks memory, raise the site's limit to that of an import", name, ErrWorkerFailed, err)
 	if errors.Is(err, control.ErrTaskTimeout) {
 		failure.timeoutCount = min(failure.timeoutCount+1, maxTimeoutDoublingCount)
 	}
 	failure.delay = min(max(2*failure.delay, minWorkerRetryDelay), maxWorkerRetryDelay)
 	failure.retryAt = time.Now().Add(failure.delay)
 	w.failures.Store(name, failure)
-	return nil, failure.err
+	return taskResponse{}, failure.err
 }
 
 func (w *workers) runProcess(ctx context.Context, input workerInput, timeouts control.TaskTimeouts) ([]byte, error) {
