@@ -59,7 +59,9 @@ The dense imports were not repeated with the last row's changes. With the whole 
 Whole imports at a running site, with the old and the new build at once, took 73 and 70 CPU-seconds for the first, and 76 and 77 for the next. The peaks with the site fell from 1,511 to 901 MiB, and from 2,128 to 1,377.
 
 **Equal decisions.** The old and the new code built 23 versions of two sites: pruned and whole imports, withdrawals, merges, repeats with `WalksLinks`, a new floor and noise.
-The digests of all decisions, tallies and sections, the retired releases and the catalogs were equal, also with a cache of 300 KB. So were the digests and retired releases of the two ordinary imports above. No dense site of over 1,500 patients was compared.
+The digests of all decisions, tallies and sections, the retired releases and the catalogs were equal, also with a cache of 300 KB. So were the digests and retired releases of the two ordinary imports above.
+A model tester then ran both programs on a dense site of 20,000 patients, which pages: an import, a pruned one with 40 merges, a withdrawal, and a whole one with 20 more merges.
+The four digests, up to 209,589 retired releases and the packets of 2,850 queries were equal. No larger dense site was compared.
 
 ## Wrong guesses
 
