@@ -33,8 +33,8 @@ type responder struct {
 	isSuspended atomic.Bool
 	// deferralDeadline is when a suspended site stops deferring requests. It is nil while the site serves, or only waits for the store.
 	deferralDeadline atomic.Pointer[time.Time]
-	packets     packetBatch
-	commitPacer commitPacer
+	packets          packetBatch
+	commitPacer      commitPacer
 	// trace is nil while the trace of queries is off. totalSyncTime sums the nanoseconds of the ledger's writes and syncs for it.
 	trace         *querytrace.Writer
 	totalSyncTime atomic.Int64

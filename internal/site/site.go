@@ -107,7 +107,7 @@ type site struct {
 	isRegistrationInDoubt bool
 	excess                boundExcess
 	witness               pauseWitness
-	allowanceClock control.AllowanceClock
+	allowanceClock        control.AllowanceClock
 }
 
 // Run serves the site until ctx is done. Every start is a recovery: the site

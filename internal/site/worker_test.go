@@ -50,17 +50,18 @@ func exitIfWorker() {
 		return
 	}
 	var err error
-	if message, readErr := os.ReadFile(os.Args[2]); string(message) == stopMessage {
+	switch message, readErr := os.ReadFile(os.Args[2]); {
+	case string(message) == stopMessage:
 		require.Value(0, syscall.Setpgid(0, 0)) // The kernel sends SIGHUP to a process group that is orphaned while a member is stopped.
 		err = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 		time.Sleep(testTimeout)
-	} else if string(message) == failWritesMessage {
+	case string(message) == failWritesMessage:
 		require.Value(0, os.WriteFile(fmt.Sprint(os.Args[2], ".", os.Getpid()), nil, 0o600))
 		require.Value(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{}))
 		err = versions.RunWorker(context.Background(), os.Stdin, os.Stdout)
-	} else if readErr == nil {
+	case readErr == nil:
 		err = fmt.Errorf("%s", message)
-	} else {
+	default:
 		err = versions.RunWorker(context.Background(), os.Stdin, os.Stdout)
 	}
 	if err != nil {
