@@ -15,24 +15,24 @@ Every answer was read again after the run, and 2% were recomputed from their pac
 
 ## Five faults in 180 s
 
-| failed calls of the Go client | calls | 9b5498c0, steal 27 | 9b5498c0, steal 14 | 9a80347b, steal 15 |
-|---|---|---|---|---|
-| before the first fault | 3,632 | 90 | 6 | 0 |
-| a machine with a store node loses power for 10 s, and restarts | 5,302 | 1,509 | 1,540 | 307 |
-| a machine has 3 of its 8 cores for 20 s | 5,577 | 1 | 0 | 0 |
-| a region is paused for 12 s | 3,875 | 43 | 0 | 0 |
-| a machine with a store node is cut off for 12 s | 4,266 | 665 | 7 | 0 |
-| every machine loses 1% of its packets for 20 s | 5,390 | 3 | 0 | 0 |
-| the whole run | 36,000 | 2,320 | 1,553 | 307 |
-| Python client, the whole run | 720 | 70 | 44 | 6 |
+| failed calls of the Go client | calls | 9b5498c0, steal 27 | 9b5498c0, steal 14 | 9a80347b, steal 15 | 29ff3596, steal 16 |
+|---|---|---|---|---|---|
+| before the first fault | 3,632 | 90 | 6 | 0 | 0 |
+| a machine with a store node loses power for 10 s, and restarts | 5,302 | 1,509 | 1,540 | 307 | 178 |
+| a machine has 3 of its 8 cores for 20 s | 5,577 | 1 | 0 | 0 | 0 |
+| a region is paused for 12 s | 3,875 | 43 | 0 | 0 | 0 |
+| a machine with a store node is cut off for 12 s | 4,266 | 665 | 7 | 0 | 0 |
+| every machine loses 1% of its packets for 20 s | 5,390 | 3 | 0 | 0 | 0 |
+| the whole run | 36,000 | 2,320 | 1,553 | 307 | 178 |
+| Python client, the whole run | 720 | 70 | 44 | 6 | 7 |
 
-The last two columns ran one after the other on the same machines, with the same seed. That is one pair, and not three.
+All runs had one seed. The second and third ran on the same machines, which is one pair and not three. The fourth had the Go client of the third.
 
-- **No answer was lost or changed** in any run. In the middle one the checker, of the later build, rejected every recomputation; method 5 had changed between the two builds.
-- **No healthy site was saved as offline, or as late at the deadline,** in the first and the last run. Each such site was paused, or on the machine with the fault. That probably explains the 919 escalations of [an earlier partition](speed-on-separate-machines.md#a-partitioned-machine), which the check had called needless.
-  Five answers of the last run closed at the deadline with shed sites. They are flagged escalations for `no_clear_benefit`.
-- **The power loss still fails 6% of its calls.** That machine's sites take the coverage to about 0.9, so most queries wait for every site. The first attempt gets 503 after 2.1 to 2.5 s, and the second has too little time.
-  About two thirds name a site on another machine that paused around the query's start. The others fall in the restart, and name sites of the restarting coordinators that were offline or paused.
+- **No answer was lost or changed** in any run. In the second the checker, of the later build, counted as many violations as recomputations, 658. Method 5's records had changed between the two builds; the messages were not kept.
+- **No healthy site was saved as offline, or as late at the deadline,** in any run. Each such site was paused, or on the machine with the fault. That probably explains the 919 escalations of [an earlier partition](speed-on-separate-machines.md#a-partitioned-machine), which the check had called needless.
+  Five answers of the third run closed at the deadline with shed sites. They are flagged escalations for `no_clear_benefit`.
+- **The power loss still fails 3 to 6% of its calls.** That machine's sites take the coverage to about 0.9, so most queries wait for every site. The first attempt gets 503 after 2.1 to 2.5 s, and the second has too little time.
+  In the third run about two thirds name a site on another machine that paused around the query's start. The others fall in the restart, and name sites of the restarting coordinators that were offline or paused.
 
 ## What changed between the builds
 

@@ -67,3 +67,16 @@ The speed work is not the cause. f34d8ada alternated with e06f9958 on cold clust
 | e06f9958 | 4, 0, 5 | 261, 253, 259 | 2,049, 2,049, 2,047 | 67, 59, 63 |
 
 So the tail came with method 5 and network version 5. Only 6 to 12 of the 4,000 exact answers closed at the deadline, so most of these waits should be those of a broader query or another endpoint. A [replay](consultation-waits.md) found the rule.
+
+## The peak after the fixes at the limits
+
+975dd73d and fc7bf43e alternated on 32 idle cores, for 60 s each from a cold start, without case files. No call failed, and the check found no violation.
+
+| seed | p99 ms: fc7bf43e, 975dd73d | CPU ms | of that, store | queries that wait |
+|---|---|---|---|---|
+| 5311 | 200, 200 | 37.9, 37.2 | 5.0, 5.8 | 0.91, 0.98% |
+| 5321 | 198, 216 | 37.9, 36.5 | 4.9, 5.7 | 0.44, 1.01% |
+| 5331 | 199, 203 | 37.3, 38.3 | 4.9, 5.9 | 0.73, 1.06% |
+
+The lead in CPU of the earlier comparison, 34 to 36 against 37 to 39 ms, is gone, and more queries wait. The seeds differ from that comparison's, and no fix was measured alone.
+The store's share may be the [shrinking leases](bugs/bug-idle-leases-accumulate.md). The waiting share is at the 1% beyond which the p99 jumps.
