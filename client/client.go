@@ -8,7 +8,7 @@
 // It honors Retry-After, and after two refusals waits half of it before any attempt. For 3 s after two with [OverloadHeader],
 // each such refusal delays its call by all of Retry-After, and only a silence of [DefaultHedgeDelay] causes a hedge. It
 // avoids a failed or overtaken coordinator until a background probe succeeds or the client has been idle.
-// A call fails at its second refusal with [OverloadSustained], and for the next 3 s any call at its first.
+// A call fails at its third refusal with [OverloadSustained], and for the next 10 s any call at its first.
 // When over half of the coordinators have failed within 2 s, all calls share 100 further attempts a second,
 // after a burst of 500. A call without any attempt left fails at once, unless another one has succeeded since its start.
 //

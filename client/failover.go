@@ -19,6 +19,10 @@ const (
 	// retryDelay, so that an overloaded network is not sent more load.
 	immediateRetryCount = 2
 	retryDelay          = 50 * time.Millisecond
+	// maxSustainedRefusalCount exceeds the two coordinators of a starved host or region.
+	maxSustainedRefusalCount = 3
+	// sustainedOverloadWindow is for how long one such refusal then ends a call. It spreads the three attempts over several calls.
+	sustainedOverloadWindow = 10 * time.Second
 	// While most coordinators fail, all calls share a budget of retries and hedges.
 	retriesPerSecond = 100
 	maxRetryBurst    = 500
@@ -198,13 +202,13 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 }
 
 // confirmSustainedOverload follows a call's refusal with OverloadSustained, which is its refusalCount-th.
-// It reports whether this call or a recent one has had two, so that the cause is not one coordinator's.
+// It reports whether this call or a recent one has had maxSustainedRefusalCount, so that the cause is not local to a few coordinators.
 func (c *Client) confirmSustainedOverload(refusalCount int) bool {
-	if refusalCount >= immediateRetryCount {
+	if refusalCount >= maxSustainedRefusalCount {
 		c.latencies.sustainedAt.Store(new(time.Now()))
 	}
 	c.latencies.overloadedAt.Store(new(time.Now()))
-	return isRecent(c.latencies.sustainedAt.Load())
+	return isRecent(c.latencies.sustainedAt.Load(), sustainedOverloadWindow)
 }
 
 func (c *Client) countSuccesses(kind requestKind) (successCount uint64) {

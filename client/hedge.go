@@ -79,17 +79,17 @@ func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 type latencies struct {
 	acknowledgement, submission, read latencyEstimator
 	// overloadedAt is when a call last got its second refusal with OverloadHeader, and nil before that.
-	// sustainedAt is the same for the refusals with OverloadSustained.
+	// sustainedAt is the same for the third refusal with OverloadSustained.
 	overloadedAt, sustainedAt atomic.Pointer[time.Time]
 }
 
 // isOverloaded reports whether recent refusals suggest an overload. A hedge of a slow attempt would then only take another query's turn.
 func (c *Client) isOverloaded() bool {
-	return isRecent(c.latencies.overloadedAt.Load())
+	return isRecent(c.latencies.overloadedAt.Load(), MaxTimeout)
 }
 
-func isRecent(eventTime *time.Time) bool {
-	return eventTime != nil && time.Since(*eventTime) < MaxTimeout
+func isRecent(eventTime *time.Time, window time.Duration) bool {
+	return eventTime != nil && time.Since(*eventTime) < window
 }
 
 // progress follows one attempt. A submission asks for "100 Continue", which a running coordinator sends at once.

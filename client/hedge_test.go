@@ -246,16 +246,16 @@ func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
 	})
 }
 
-func TestSustainedOverloadOfTwoCoordinatorsEndsTheRetries(t *testing.T) {
+func TestSustainedOverloadOfThreeCoordinatorsEndsTheRetries(t *testing.T) {
 	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
-		// submitQuery returns the result, and the requests that each coordinator has got by a second later. A probe counts too.
+		// submitQuery returns the result, and the requests that each coordinator has got by 4 s later. A probe counts too.
 		submitQuery := func(overloadedCount int) string {
 			for index, server := range servers {
 				server.isRefusing.Store(index < overloadedCount)
 				server.isSustained.Store(true)
 			}
 			_, err := apiClient.Submit(t.Context(), client.Query{})
-			time.Sleep(1100 * time.Millisecond)
+			time.Sleep(4 * time.Second)
 			result := fmt.Sprint(err == nil, " ")
 			for _, server := range servers {
 				result += fmt.Sprint(server.queryCount.Swap(0) + server.signInCount.Swap(0))
@@ -265,11 +265,21 @@ func TestSustainedOverloadOfTwoCoordinatorsEndsTheRetries(t *testing.T) {
 		for index, test := range []struct {
 			overloadedCount int
 			expected        string
-		}{{1, "true 10001000"}, {8, "false 10001000"}, {8, "false 10000000"}, {0, "true 10000000"}, {1, "true 10001000"}} {
+		}{{1, "true 10001000"}, {8, "false 11001000"}, {8, "false 10000000"}, {0, "true 10000000"}, {1, "true 10001000"}} {
 			if actual := submitQuery(test.overloadedCount); actual != test.expected {
 				t.Errorf("call %d with %d overloaded coordinators gave %q, expected %q", index, test.overloadedCount, actual, test.expected)
 			}
 		}
+	})
+}
+
+func TestCallLeavesTwoCoordinatorsInASustainedOverload(t *testing.T) {
+	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
+		for _, server := range []*pipeServer{servers[0], servers[4]} {
+			server.isRefusing.Store(true)
+			server.isSustained.Store(true)
+		}
+		submitQueries(t, apiClient, 3)
 	})
 }
 

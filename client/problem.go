@@ -12,7 +12,7 @@ import (
 const (
 	// OverloadHeader marks the refusal of a query for which the coordinator had no capacity.
 	OverloadHeader = "Oncopool-Overload"
-	// OverloadSustained is its value once the coordinator has refused most queries for longer than a burst lasts.
+	// OverloadSustained is its value once the coordinator has refused or delayed most queries for 5 s.
 	OverloadSustained = "sustained"
 )
 

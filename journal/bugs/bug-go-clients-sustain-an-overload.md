@@ -6,4 +6,4 @@
 
 **Fix.** A coordinator refuses a standing queue in its sockets, and says when an overload is sustained. The client then ends its retries. [The entry](../sustained-overload.md) has the options, the cost and what is left.
 
-**Tests.** `TestOnlyAStandingQueueInTheSocketsIsRefused`, `TestQueriesThatKeepWaitingInTheirSocketsAreRefused`, `TestOnlyALastingMajorityOfRefusalsIsSustained` and `TestSustainedOverloadOfTwoCoordinatorsEndsTheRetries`.
+**Tests.** `TestOnlyAStandingQueueInTheSocketsIsRefused`, `TestQueriesThatKeepWaitingInTheirSocketsAreRefused`, `TestOnlyALastingMajorityOfRefusalsIsSustained` and `TestSustainedOverloadOfThreeCoordinatorsEndsTheRetries`.

@@ -81,8 +81,10 @@ type server struct {
 	// queryPaths are those of the operations that ask the sites.
 	queryPaths  []string
 	lastRefusal atomic.Pointer[encodedRefusal]
-	// delayedQueries follows those that waited in their sockets, and excessQueries those that were refused for overload.
+	// delayedQueries follows those that waited in their sockets, and excessQueries also those that were refused for overload.
 	delayedQueries, excessQueries majorityTracker
+	// sustainedAt is the time of the latest query in a sustained overload, and nil before the first.
+	sustainedAt atomic.Pointer[time.Time]
 }
 
 // Handler serves /v1/, /auth/ and /openapi*.

@@ -52,6 +52,7 @@ func TestQueriesThatKeepWaitingInTheirSocketsAreRefused(t *testing.T) {
 	for range 100 {
 		require.Value(sender.Write([]byte("request")))
 		time.Sleep(2 * maxSocketDelay)
+		f.handlers[0].(*Handler).server.sustainedAt.Store(new(time.Now())) // saves the wait for minSustainedDuration
 		for range minLead {
 			response := httptest.NewRecorder()
 			f.handlers[0].ServeHTTP(response, httptest.NewRequestWithContext(AddConnToContext(t.Context(), accepted), "POST", "/v1/queries", nil))

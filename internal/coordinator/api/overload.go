@@ -21,8 +21,12 @@ const (
 	maxSocketDelay = 100 * time.Millisecond
 	// minBacklogDuration is for how long most queries must have been delayed when one arrives. Those of a burst or a pause arrive earlier.
 	minBacklogDuration = 200 * time.Millisecond
-	// minSustainedDuration exceeds that of a burst and its first retries.
-	minSustainedDuration = 1500 * time.Millisecond
+	// maxBacklogGap is below the Retry-After that separates the retries of one burst.
+	maxBacklogGap = 750 * time.Millisecond
+	// minSustainedDuration exceeds the overload that follows a burst, a cold start or a short pause, with all its retries.
+	minSustainedDuration = 5 * time.Second
+	// maxExcessGap exceeds the time for which a saturated coordinator reads no query.
+	maxExcessGap = client.MaxTimeout
 )
 
 var errBacklog = fmt.Errorf("%w: most queries wait over %v for this coordinator to read them", backend.ErrOverloaded, maxSocketDelay)
@@ -38,13 +42,19 @@ type encodedRefusal struct {
 
 // checkCapacity returns the error with which to refuse a query that has waited socketDelay to be read, or nil.
 // The backend cannot see a standing queue in the sockets: the clients of those queries hedge and cancel them, and so return their credit.
+// That queue is refused only within client.MaxTimeout of a sustained overload, because a transient queue drains before its calls time out.
 func (s *server) checkCapacity(socketDelay time.Duration) (isSustained bool, err error) {
-	now := time.Now()
-	isBacklog := s.delayedQueries.recordQuery(socketDelay > maxSocketDelay, now)-socketDelay >= minBacklogDuration
-	if err = errBacklog; !isBacklog {
+	now, isDelayed, sustainedAt := time.Now(), socketDelay > maxSocketDelay, s.sustainedAt.Load()
+	isBacklog := s.delayedQueries.recordQuery(isDelayed, maxBacklogGap, now)-socketDelay >= minBacklogDuration
+	isSustained = isBacklog && sustainedAt != nil && now.Sub(*sustainedAt) < client.MaxTimeout
+	if err = errBacklog; !isSustained {
 		err = s.Backend.CheckCapacity()
 	}
-	return s.excessQueries.recordQuery(errors.Is(err, backend.ErrOverloaded), now) >= minSustainedDuration || isBacklog, err
+	excessDuration := s.excessQueries.recordQuery(isDelayed || errors.Is(err, backend.ErrOverloaded), maxExcessGap, now)
+	if isSustained = isSustained || excessDuration >= minSustainedDuration; isSustained {
+		s.sustainedAt.Store(new(now))
+	}
+	return isSustained && errors.Is(err, backend.ErrOverloaded), err
 }
 
 func (s *server) encodeRefusal(cause error, isSustained bool) *encodedRefusal {

@@ -15,22 +15,24 @@ import (
 
 func TestOnlyALastingMajorityOfRefusalsIsSustained(t *testing.T) {
 	for name, test := range map[string]struct {
-		// Each round refuses refusedCount queries, and then admits admittedCount. The rounds last 2 s.
+		// Each round refuses refusedCount queries, and then admits admittedCount.
 		refusedCount, admittedCount int
-		interval                    time.Duration
+		interval, duration          time.Duration
 		expected                    string
 	}{
-		"three times the capacity": {2, 1, 20 * time.Millisecond, "sustained, 4"},
-		"a minority":               {1, 2, 20 * time.Millisecond, "1, 1"},
-		"a burst and its retries":  {100, 0, time.Second, "1, 1"},
-		"a few queries":            {1, 0, 200 * time.Millisecond, "1, 1"},
+		"three times the capacity":       {2, 1, 20 * time.Millisecond, 6 * time.Second, "sustained, 4"},
+		"a minority":                     {1, 2, 20 * time.Millisecond, 6 * time.Second, "1, 1"},
+		"a burst and its retries":        {100, 0, time.Second, 3 * time.Second, "1, 1"},
+		"a cold start":                   {2, 1, 20 * time.Millisecond, 4 * time.Second, "1, 1"},
+		"a coordinator that seldom runs": {100, 0, 2 * time.Second, 6 * time.Second, "sustained, 4"},
+		"a few queries":                  {1, 0, 500 * time.Millisecond, 6 * time.Second, "1, 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, config.Network{})
 				f.handlers[1] = f.handlers[0]
 				var header http.Header
-				for range 1 + 2*time.Second/test.interval {
+				for range 1 + test.duration/test.interval {
 					f.backend.capacityErr = fmt.Errorf("%w: window is full", backend.ErrOverloaded)
 					for range test.refusedCount {
 						header = f.expect(http.StatusServiceUnavailable, f.clinician, postQuery, "").Header()
@@ -67,7 +69,14 @@ func TestOnlyAStandingQueueInTheSocketsIsRefused(t *testing.T) {
 		require.Equal(t, countRefusals(len(burstDelays), time.Millisecond, burstDelays...), 0)
 		require.Equal(t, countRefusals(100, 10*time.Millisecond, 0), 0)
 		require.Equal(t, countRefusals(1000, 10*time.Millisecond, 0, 0, delay), 0)
+		require.Equal(t, countRefusals(maxLead, 0, 0), 0)
+		// A queue that follows a pause or a cold start drains within a few seconds.
+		require.Equal(t, countRefusals(500, 10*time.Millisecond, delay), 0)
+		require.Equal(t, countRefusals(100, 10*time.Millisecond, delay), 99)
+		require.Equal(t, countRefusals(100, 10*time.Millisecond, 0), 0)
+		// A queue that returns at once belongs to the same overload, and a later one does not.
 		require.Equal(t, countRefusals(100, 10*time.Millisecond, delay), 60)
-		require.Equal(t, countRefusals(1, 0, 0), 0)
+		require.Equal(t, countRefusals(300, 10*time.Millisecond, 0), 0)
+		require.Equal(t, countRefusals(100, 10*time.Millisecond, delay), 0)
 	})
 }
