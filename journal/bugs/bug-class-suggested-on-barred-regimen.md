@@ -5,3 +5,5 @@
 - **Cause.** Packets by class do not count partners outside the network's therapies, and the rules objected only if no listed regimen with the class was left.
 - **Fix.** Any barred listed regimen that no packet reports gives its classes an objection. A count of combinations cannot excuse a class, because it is 0 where a site records no regimens. Of 741 rankable classes in 224 second-line profiles (16 cancer types, 14 prior therapies), 23 have this objection. One is `platinum` in bowel cancer after FOLFIRI, for FOLFOXIRI alone; a query by regimen answers that.
 - **Test.** `TestClassIsNotSuggestedOnABarredRegimen`. The earlier expected-failure test ran under method 3, which has no objections, so no fix could have changed it.
+- **A regression.** After an EGFR inhibitor and with C797S, platinum escalated for `osimertinib + platinum + pemetrexed`, although packets report that partner and none had it. The drug was taken as unreported because the regimen continues it, which its class does not.
+  Only a class that may itself be continued now hides a regimen. `TestPageAndTerminalShowTheSameAnswer` found it, and shows the fix.

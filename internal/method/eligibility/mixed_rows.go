@@ -75,6 +75,12 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 	}
 }
 
+// reportedDrug is the drug of a barred therapy. Unless mayBeContinued is set, the method unranks each therapy that has it as a partner.
+type reportedDrug struct {
+	drug.Drug
+	mayBeContinued bool
+}
+
 // restrictHiddenRegimens finds the listed regimens that are barred for p by a drug that is no barred one of therapies, so that no packet reports it
 // as a partner. Each therapy with a drug of such a regimen gets an objection, because any share of its courses can be of that regimen.
 func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *patient) {
@@ -82,10 +88,11 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 		return
 	}
 	rows := therapies[0].RegimenLists.ListRegimens(p.GetPatientCancerType())
-	var barredDrugs []drug.Drug
+	var barredDrugs []reportedDrug
 	for index := range therapies {
 		if drugs := therapies[index].listDrugs(); len(drugs) == 1 && assessments[index].Standing.IsBarred() {
-			barredDrugs = append(barredDrugs, drugs[0])
+			isContinuedBy := func(other Assessment) bool { return other.ContinuedPartners>>index&1 == 1 }
+			barredDrugs = append(barredDrugs, reportedDrug{drugs[0], assessments[index].IsBackbone || slices.ContainsFunc(assessments, isContinuedBy)})
 		}
 	}
 	// A regimen has several classes, and its assessment is the costly part.
@@ -118,10 +125,10 @@ func listRegimensWith(drugOrClass drug.Drug, rows []Therapy) (regimens []*Therap
 }
 
 // describeHiddenBar returns the note of the regimen t if it is barred for p alone, and by none of reportedDrugs. Otherwise it returns "".
-func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []drug.Drug) string {
+func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []reportedDrug) string {
 	isReported := func(c component) bool {
 		e := evaluation{component: c, therapy: t, patient: p}
-		return slices.ContainsFunc(reportedDrugs, func(d drug.Drug) bool { return canBe(d, c.members[0]) }) && !e.isBackbone()
+		return slices.ContainsFunc(reportedDrugs, func(d reportedDrug) bool { return canBe(d.Drug, c.members[0]) && (!d.mayBeContinued || !e.isBackbone()) })
 	}
 	// restrictMixedRow deals with the rows of one term.
 	if len(t.Slots) < 2 || !slices.ContainsFunc(t.listComponents(), p.canBar) || slices.ContainsFunc(t.listComponents(), isReported) {
