@@ -14,7 +14,7 @@ I first took the first row for the whole cause, since it fixed all four seeds. N
 
 **Rejected on paper.** A durable flag that covers everything until every log has been copied: beside a dead node it would hide a second rollback for good.
 
-**Cost.** While such a presumption stands, a further rollback is reported by the marks, the clients and conflicts of votes, and no longer by a conflict of a copy.
+**Cost.** While such a presumption stands, a further rollback is reported by the marks, the clients and conflicts of votes, and no longer by a conflict of a copy. The marks at first [missed one kind](bug-second-rollback-reuses-the-version.md).
 
 **What stays.** None of those 60,000 schedules now reports twice, but one of about 25,000 new ones did. In seed 116077 a cold start reports the loss, and a second one finds higher marks than the report has. That is also what a second rollback looks like, and a missed suspension revives revoked tokens.
 

@@ -188,3 +188,31 @@ func TestHigherMarksOfAnAbandonedMemberHideNoLaterRollback(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackToBeforeAReportIsReportedAgain(t *testing.T) {
+	for name, hasPresumption := range map[string]bool{"to the first snapshot": false, "to the presumed disks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(100)
+			snapshots := [][]*acceptortest.Disk{s.snapshotDisks(), s.snapshotDisks()}
+			for round, answerName := range []string{"first", "second"} {
+				require.Equal(t, s.accept(answerName, 1, 0, 1, 2, 3, 4), 5)
+				s.recoverAll()
+				for index, disk := range snapshots[round][:4] {
+					s.start(index, disk)
+				}
+				s.recoverAmong(0, 1, 2, 3)
+				if hasPresumption {
+					snapshots[1] = s.snapshotDisks()
+				}
+				for range 2 {
+					s.start(4, s.disks[4])
+					s.recoverAll()
+					for index := range s.nodes {
+						require.Equal(t, s.getRestoreVersion(index), uint64(round+1))
+						require.Equal(t, s.holds(index, answerName), true)
+					}
+				}
+			}
+		})
+	}
+}

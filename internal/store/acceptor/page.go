@@ -83,6 +83,7 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 		a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
 	}
 	if !a.recovery.isComplete {
+		a.checkPeerPresumptions(reply.Presumptions)
 		a.mergePresumptions(reply.Presumptions)
 	}
 	a.checkPresumptions(request.peerIndex, reply.History.HighWaterMarks)

@@ -238,3 +238,19 @@ func (a *Acceptor) checkPresumptions(peerIndex int, highWaterMarks []HighWaterMa
 		a.publishLoss(a.directory.restoreVersion+1, highest)
 	}
 }
+
+// checkPeerPresumptions raises kv.RestoreKey if a rollback has also lost the node's version of it. The presumed disks would only
+// raise theirs to a version for which the lost history has resumed access. It precedes the merge of others, so that
+// each presumption is checked once. The caller holds the mutex.
+func (a *Acceptor) checkPeerPresumptions(others []Presumption) {
+	highWaterMarks := a.listHighWaterMarks()
+	known := resize(a.metadata.Presumptions, len(highWaterMarks), Presumption{})
+	others = others[:min(len(others), len(known))]
+	isRefuted := func(index int, presumed Presumption) bool {
+		isUnchecked := others[index].SessionID != known[index].SessionID && presumed.RestoreVersion < a.directory.restoreVersion
+		return isUnchecked && presumed.isRefutedBy(highWaterMarks[index]) && a.isUnreported(index, highWaterMarks[index])
+	}
+	if areRefuted(others, isRefuted) {
+		a.publishLoss(a.directory.restoreVersion+1, highWaterMarks)
+	}
+}
