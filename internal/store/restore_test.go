@@ -113,6 +113,22 @@ func TestRestoreFromBeforeReplacementMergesTheNewNode(t *testing.T) {
 	c.expectSaved("later")
 }
 
+func TestInitializedNodeOutlastsTheMembersOfABackup(t *testing.T) {
+	t.Parallel()
+	c := startChangedCluster(t, 5, 1, 0, 1, 2, 3, 4)
+	c.markRestored(c.nodes[0])
+	for _, node := range c.nodes[1:4] {
+		c.wipe(node)
+	}
+	require.NoError(t, Initialize(c.nodes[3].options))
+	c.start(c.nodes[0], c.nodes[3])
+	require.WaitUntil(t, testTimeout, "the node has the members of the backup", func() bool { return errors.Is(c.nodes[3].CheckReady(), acceptor.ErrNotMember) })
+	c.start(c.nodes[1], c.nodes[2], c.nodes[4])
+	c.awaitReady(c.nodes...)
+	c.expectLossReport(true)
+	c.expectSaved("later")
+}
+
 func TestRestoreDoesNotWaitForRemovedNode(t *testing.T) {
 	t.Parallel()
 	c := startChangedCluster(t, 4, 2, 0, 1, 3)

@@ -106,9 +106,8 @@ func (a *Acceptor) setMembership(membership protocol.Membership) {
 	a.recovery.peers, a.recovery.respondedPeers = make([]peerState, nodeCount), 0
 	a.recovery.restartCollection()
 	selfIndex := slices.Index(membership.Members, a.options.Name)
-	if selfIndex < 0 {
-		// Initialize on a node that joins an existing store must not make its disk count as intact.
-		state.IsInitialized, state.IsFounding, state.RestoreID = false, false, 0
+	if selfIndex < 0 && a.hasHistory() { // Otherwise the members may be those of a backup, which a later reply replaces.
+		a.clearInitialization()
 	}
 	if selfIndex != a.selfIndex {
 		a.selfIndex = selfIndex
@@ -119,6 +118,12 @@ func (a *Acceptor) setMembership(membership protocol.Membership) {
 	case a.membershipChanges <- struct{}{}:
 	default:
 	}
+}
+
+// clearInitialization is for a non-member: Initialize on a node that joins an existing store must not make its disk count as intact.
+// The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) clearInitialization() {
+	a.metadata.IsInitialized, a.metadata.IsFounding, a.metadata.RestoreID = false, false, 0
 }
 
 // resize returns a copy of list that is cut to length, or extended with padding.

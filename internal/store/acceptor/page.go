@@ -81,6 +81,9 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	}
 	if a.selfIndex >= 0 {
 		a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
+	} else if a.metadata.IsInitialized {
+		a.clearInitialization()
+		a.saveMetadata()
 	}
 	if !a.recovery.isComplete {
 		a.checkPeerPresumptions(reply.Presumptions)
