@@ -56,6 +56,9 @@ func maintainCredentials(ctx context.Context, shared Runtime, networkFile string
 	defer ticker.Stop()
 	for hasFailed := false; ctx.Err() == nil; {
 		maintainer.enforceRevocationsDuring(ctx, interval, func() {
+			if maintainer.networkContent == nil && maintainer.pending.cause != nil {
+				maintainer.followNetwork() // The node may have started with the pending file, and the authority may not respond.
+			}
 			isRetry := maintainer.hasNetworkFailed
 			err := maintainer.refresh(ctx)
 			if err != nil && !hasFailed && ctx.Err() == nil {

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,4 +95,19 @@ func TestRestartLeavesANodeOutdatedUntilItHasTheFile(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, Run(t.Context(), options, func(_ context.Context, restarted Runtime) error { return restarted.CheckSettings() }))
+}
+
+func TestNodeThatStartsWithThePendingFileDoesNotWaitForTheAuthority(t *testing.T) {
+	n := newOutdatedNode(t)
+	require.NoError(t, durable.WriteFile(n.networkFile, []byte(n.changed), 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var errAtDial atomic.Pointer[error]
+	n.Endpoint.Dial = func(context.Context, transport.Peer) (net.Conn, error) {
+		errAtDial.CompareAndSwap(nil, new(n.CheckSettings()))
+		cancel()
+		return nil, context.Canceled
+	}
+	maintainCredentials(ctx, n.Runtime, n.networkFile, require.Value(loadPendingNetwork(n.pending.directory)), time.Hour)
+	require.NoError(t, *errAtDial.Load())
 }

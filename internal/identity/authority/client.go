@@ -145,6 +145,14 @@ func (c *Client) checkFiles(ctx context.Context, files map[string][]byte, direct
 	if len(files) == 0 {
 		return nil
 	}
+	address, err := config.ParseAuthorityAddress(files[config.NetworkFileName])
+	isMove := err == nil && address != c.address
+	// Every node refuses a silent address, so a fault of this node's disk must not hide that.
+	if isMove {
+		if err := c.probeAddress(ctx, address); err != nil {
+			return fmt.Errorf("authority_address %q: %w", address, err)
+		}
+	}
 	stagingDirectory, err := os.MkdirTemp(directory, ".staged-")
 	if err != nil {
 		return err
@@ -155,15 +163,12 @@ func (c *Client) checkFiles(ctx context.Context, files map[string][]byte, direct
 			err = errors.Join(err, os.WriteFile(filepath.Join(stagingDirectory, name), data, 0o600))
 		}
 	}
-	network, loadErr := config.LoadNodeNetwork(filepath.Join(stagingDirectory, config.NetworkFileName), c.credentials.Identity())
-	if err = errors.Join(err, loadErr); err != nil || network.AuthorityAddress == c.address {
+	_, loadErr := config.LoadNodeNetwork(filepath.Join(stagingDirectory, config.NetworkFileName), c.credentials.Identity())
+	if err = errors.Join(err, loadErr); err != nil || !isMove {
 		return err
 	}
-	if err := c.probeAddress(ctx, network.AuthorityAddress); err != nil {
-		return fmt.Errorf("authority_address %q: %w", network.AuthorityAddress, err)
-	}
 	c.Close()
-	*c = *NewClient(network.AuthorityAddress, c.dial, c.credentials)
+	*c = *NewClient(address, c.dial, c.credentials)
 	return nil
 }
 

@@ -40,3 +40,18 @@ func TestSilentAuthorityAddressDelaysNoRevocation(t *testing.T) {
 		return client.credentials.CheckRevocation(other.credentials.KeyPair().Leaf) != nil
 	})
 }
+
+func TestDiskFaultDoesNotHideARefusedAuthorityAddress(t *testing.T) {
+	f := newFixture(t)
+	client, directory := f.connect(require.Value(f.addSite("st-mary", "north")))
+	closed := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	require.NoError(t, closed.Close())
+	require.NoError(t, config.EditNetwork(f.GetNetworkFile(), func(network *config.Network) error { network.AuthorityAddress = closed.Addr().String(); return nil }))
+	require.WaitUntil(t, requestTimeout, "the file is refused", func() bool {
+		_, err := client.Update(t.Context(), directory)
+		return err != nil
+	})
+	_, err := client.Update(t.Context(), os.DevNull) // Nothing can be staged there.
+	require.ErrorContains(t, err, "authority_address")
+	require.Value(client.GetNetworkFile())
+}

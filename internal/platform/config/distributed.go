@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,6 +48,13 @@ func LoadDistributedNetwork(path string) (*Network, error) {
 	}
 	RaiseNetworkVersion(network.NetworkVersion)
 	return network, nil
+}
+
+// ParseAuthorityAddress returns authority_address from the content of a network file.
+func ParseAuthorityAddress(content []byte) (string, error) {
+	var network Network
+	err := newDecoder(bytes.NewReader(content)).Decode(&network)
+	return network.AuthorityAddress, err
 }
 
 func (n *Network) removeInvalidSettings() {

@@ -5,6 +5,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -77,7 +78,7 @@ func decodeFile(path string, target document) error {
 		return fmt.Errorf("read configuration: %w", err)
 	}
 	defer file.Close()
-	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
+	if err := newDecoder(file).DisallowUnknownFields().Decode(target); err != nil {
 		return fmt.Errorf("%s, read as %s: %w", path, describeDocument(target), DescribeDecodeError(err))
 	}
 	return nil
@@ -167,4 +168,8 @@ func requireValue(key, value string) error {
 func IsLoopbackAddress(address string) bool {
 	host, _, err := net.SplitHostPort(address)
 	return err == nil && (host == "localhost" || net.ParseIP(host).IsLoopback())
+}
+
+func newDecoder(reader io.Reader) *toml.Decoder {
+	return toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(reader))
 }
