@@ -33,6 +33,8 @@ type Presumption struct {
 	HasNoSpare bool `cbor:",omitempty"`
 	// SpansReport is set if this has replaced a presumption with a lower RestoreVersion, whose merge had thus not ended.
 	SpansReport bool `cbor:",omitempty"`
+	// GroupID is the sum of the SessionID of all disks that the recovery presumed.
+	GroupID uint64 `cbor:",omitempty"`
 	// Earliest is nil, or an earlier presumption of the member. The disk of a later one has grown, which would hide its rollback.
 	Earliest *Presumption `cbor:",omitempty"`
 }
@@ -116,6 +118,7 @@ func (a *Acceptor) isSilentSincePresumption(index int, highWaterMarks []HighWate
 // recordPresumptions notes which disks the ending collection takes for current. The caller holds the mutex, and saves the metadata.
 func (a *Acceptor) recordPresumptions(sources []collection.Source) {
 	presumptions := make([]Presumption, len(sources))
+	var groupID uint64
 	for index, source := range sources {
 		if source.State == collection.StateRestarted || source.State == collection.StateInterrupted {
 			status := a.getPeerState(index).status
@@ -124,6 +127,12 @@ func (a *Acceptor) recordPresumptions(sources []collection.Source) {
 				Incarnation: a.metadata.Vector[index], RestoreVersion: a.directory.restoreVersion,
 				HasNoSpare: countSources(sources, collection.StateRestarted) <= a.getQuorumSize(),
 			}
+			groupID += status.SessionID
+		}
+	}
+	for index := range presumptions {
+		if presumptions[index].SessionID != 0 {
+			presumptions[index].GroupID = groupID
 		}
 	}
 	a.mergePresumptions(presumptions)
@@ -248,9 +257,20 @@ func (a *Acceptor) checkPeerPresumptions(others []Presumption) {
 	others = others[:min(len(others), len(known))]
 	isRefuted := func(index int, presumed Presumption) bool {
 		isUnchecked := others[index].SessionID != known[index].SessionID && presumed.RestoreVersion < a.directory.restoreVersion
-		return isUnchecked && presumed.isRefutedBy(highWaterMarks[index]) && a.isUnreported(index, highWaterMarks[index])
+		return isUnchecked && presumed.isRefutedBy(highWaterMarks[index]) && a.isUnreported(index, highWaterMarks[index]) &&
+			!a.isGroupReported(others, others[index].GroupID)
 	}
 	if areRefuted(others, isRefuted) {
 		a.publishLoss(a.directory.restoreVersion+1, highWaterMarks)
 	}
+}
+
+// isGroupReported reports whether kv.RestoreKey lists a mark of one of presumptions with groupID, and so follows their rollback.
+// The caller holds the mutex.
+func (a *Acceptor) isGroupReported(presumptions []Presumption, groupID uint64) bool {
+	return slices.ContainsFunc(a.loadReportedHighWaterMarks(), func(reported HighWaterMark) bool {
+		return slices.ContainsFunc(presumptions, func(presumed Presumption) bool {
+			return presumed.SessionID != 0 && presumed.GroupID == groupID && (presumed.SessionID == reported.SessionID || presumed.SessionID == reported.PresumedSessionID)
+		})
+	})
 }

@@ -38,7 +38,7 @@ func TestSimulationWithRestartsDuringTheMerge(t *testing.T) {
 
 // In these schedules a restarted node meets a conflict, or makes another presumption, after the loss has been reported.
 func TestRestartDuringTheMergeReportsTheLossOnce(t *testing.T) {
-	for _, seed := range []uint64{27332, 41619, 53746, 57280, 84592, 95514} {
+	for _, seed := range []uint64{7434, 27332, 41619, 53746, 57280, 84592, 95514} {
 		require.Equal(t, require.Value(runWithRestartsDuringMerge(seed)).mergedRestoreVersion, 1)
 	}
 }
