@@ -128,7 +128,9 @@ func listRegimensWith(drugOrClass drug.Drug, rows []Therapy) (regimens []*Therap
 func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []reportedDrug) string {
 	isReported := func(c component) bool {
 		e := evaluation{component: c, therapy: t, patient: p}
-		return slices.ContainsFunc(reportedDrugs, func(d reportedDrug) bool { return canBe(d.Drug, c.members[0]) && (!d.mayBeContinued || !e.isBackbone()) })
+		return slices.ContainsFunc(reportedDrugs, func(d reportedDrug) bool {
+			return canBe(d.Drug, c.members[0]) && (!d.mayBeContinued || !e.isBackbone())
+		})
 	}
 	// restrictMixedRow deals with the rows of one term.
 	if len(t.Slots) < 2 || !slices.ContainsFunc(t.listComponents(), p.canBar) || slices.ContainsFunc(t.listComponents(), isReported) {
