@@ -115,3 +115,8 @@ Where a row names mutants, each new test fails with its mutant.
 | The rebuild log in chunks | The test now overflows a page with a real definition, and asserts that it did | unchanged |
 
 **Wrong guess.** Giving `record/consultation-deadline` a clear leader made it pass in 0.15 s. That proved nothing, because a clear lead does not await the paused site.
+
+## A control that expects a leader of one line
+
+`coverage/outdated-packet-hides-later-courses` expects the taxane alone, for a profile without a line, although only second-line patients had it. Method 5 now [suggests it beside the best therapy of the first line](confined-therapies.md), so the script's control fails.
+A copy whose control asks only that the set has the taxane keeps the script's own check. It finds 0 of 6 wrong answers now, and 6 of 6 with fc7bf43e. No second reader has checked that copy.
