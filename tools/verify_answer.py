@@ -4,17 +4,21 @@
     verify_answer.py ANSWER.json PACKETS.json
     verify_answer.py DIRECTORY        (of NAME.answer.json and NAME.packets.json pairs)
 
-Exits with 0 only if every answer is reproduced byte for byte, apart from whitespace between JSON tokens.
+Exits with 0 only if every answer is reproduced byte for byte, apart from whitespace between JSON tokens,
+and no answer under this release's rules and built-in definition has other standings or warnings than those give.
 """
 
 import hashlib
 import json
 import sys
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
 from pathlib import Path
 
 from answer_verifier import version1, version2
+from answer_verifier.clinical.guidance import check_standings
+from answer_verifier.clinical.sources import RulesUnavailableError
 from answer_verifier.document import JsonObject, render_json
 from answer_verifier.validation import check_document, check_notes_are_used, remove_whitespace
 from answer_verifier.version4 import answer as version4
@@ -22,10 +26,12 @@ from answer_verifier.version4 import answer as version4
 ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
 # What a malformed document can raise.
 DOCUMENT_ERRORS = (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError)
+STANDINGS_VERIFIED = "verified: the clinical rules give the standings and warnings"
 
 
 @lru_cache(maxsize=1)  # check_tampering.py verifies many answers against one packets document.
-def recompute_answer(packets_bytes: bytes) -> JsonObject:
+def recompute_answer(packets_bytes: bytes) -> tuple[JsonObject, str]:
+    """Return the answer, and the line that says whether the clinical rules were applied again."""
     packets_bytes = remove_whitespace(packets_bytes)
     document = json.loads(packets_bytes)
     if document["method_version"] not in ANSWER_BUILDERS:
@@ -33,14 +39,19 @@ def recompute_answer(packets_bytes: bytes) -> JsonObject:
     check_document(document, packets_bytes)
     answer = ANSWER_BUILDERS[document["method_version"]](document)
     check_notes_are_used(document, answer)
-    return answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+    answer |= {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+    try:
+        check_standings(document, answer)
+    except RulesUnavailableError as error:
+        return answer, f"not checked: the clinical standings, because {error}"
+    return answer, STANDINGS_VERIFIED
 
 
-def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> None:
-    """Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
-    expected = recompute_answer(packets_bytes)
+def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> str:
+    """Return the line on the clinical rules. Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
+    expected, rules_result = recompute_answer(packets_bytes)
     if remove_whitespace(answer_bytes) == render_json(expected).encode():
-        return
+        return rules_result
     actual = json.loads(answer_bytes)
     differences = [
         f"{key} is {json.dumps(actual.get(key))}, expected {json.dumps(expected.get(key))}"
@@ -56,14 +67,13 @@ def list_pairs(directory: Path) -> list[tuple[Path, Path]]:
     return [(directory / f"{name}.answer.json", directory / f"{name}.packets.json") for name in sorted(names)]
 
 
-def verify_files(answer_path: Path, packets_path: Path) -> bool:
-    """Return whether the answer is reproduced. If not, print the cause."""
+def verify_files(answer_path: Path, packets_path: Path) -> str | None:
+    """Return the result of verify_answer. If it fails, print the cause and return None."""
     try:
-        verify_answer(answer_path.read_bytes(), packets_path.read_bytes())
+        return verify_answer(answer_path.read_bytes(), packets_path.read_bytes())
     except (OSError, *DOCUMENT_ERRORS) as error:
         print(f"{answer_path}: {type(error).__name__}: {error}", file=sys.stderr)
-        return False
-    return True
+        return None
 
 
 def main() -> int:
@@ -76,9 +86,11 @@ def main() -> int:
         print(f"{paths[0]}: expected a directory of NAME.answer.json and NAME.packets.json files", file=sys.stderr)
         return 2
     with ProcessPoolExecutor(1 if len(pairs) == 1 else None) as executor:
-        failure_count = list(executor.map(verify_files, *zip(*pairs))).count(False)
+        result_counts = Counter(executor.map(verify_files, *zip(*pairs)))
+    failure_count = result_counts.pop(None, 0)
     print(f"{len(pairs) - failure_count} of {len(pairs)} answers reproduced byte for byte")
-    print("not checked: the clinical standings, which only oncopool verify recomputes")
+    for rules_result, count in result_counts.items():
+        print(rules_result if len(pairs) == 1 else f"{rules_result} ({count} answers)")
     return 1 if failure_count else 0
 
 

@@ -7,8 +7,8 @@ import (
 
 // The clinical rules relate a patient's findings to a rule's variants by more than the classes on which sites match.
 
-// ruleExonRanges adds to exonRanges the exons of targeted hotspots. Reports number the PIK3CA exons with or without the noncoding first one.
-var ruleExonRanges = map[string][]exonRange{
+// RuleExonRanges adds to exonRanges the exons of targeted hotspots. Reports number the PIK3CA exons with or without the noncoding first one.
+var RuleExonRanges = map[string][]exonRange{
 	"BRAF":   {{11, 439, 477}, {15, 581, 620}},
 	"HRAS":   rasExonRanges,
 	"IDH1":   {{4, 41, 138}},
@@ -41,7 +41,7 @@ func (b Biomarker) IsWithinRegion(region Biomarker) bool {
 	}
 	if exon, suffix := region.cutAnyExon(); exon != 0 && suffix == "" {
 		ownExon, _ := b.cutAnyExon()
-		return ownExon == exon || isChange && slices.ContainsFunc(ruleExonRanges[b.Gene], func(r exonRange) bool {
+		return ownExon == exon || isChange && slices.ContainsFunc(RuleExonRanges[b.Gene], func(r exonRange) bool {
 			return r.Exon == exon && r.First <= change.Start && change.Start <= r.Last
 		})
 	}
