@@ -49,12 +49,7 @@ http {
 // TestRollingRestartBehindMiddleboxes has the sites behind Squid, and clients without retries behind the
 // load balancers of deploy/load-balancer. Each coordinator has one port, as in docs/operations.md.
 func TestRollingRestartBehindMiddleboxes(t *testing.T) {
-	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
-	for _, program := range []string{"squid", "haproxy", "nginx"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not on PATH; install Debian's squid, haproxy and nginx-light", program)
-		}
-	}
+	requirePrograms(t, "squid", "haproxy", "nginx")
 	s := harness.NewShell(t)
 	names := strings.Fields("authority north-c0 north-c1 store-0 store-1 store-2 squid haproxy nginx")
 	ports, release, err := localcluster.ReservePorts(len(names))
@@ -67,7 +62,7 @@ func TestRollingRestartBehindMiddleboxes(t *testing.T) {
 	s.WriteFile("squid.conf", fmt.Sprintf(squidConfig, addresses["squid"], fmt.Sprint(ports[0], ports[1], ports[2])))
 	s.StartProgram(exec.Command("squid", "-N", "-d1", "-n", fmt.Sprint("test", ports[0]), "-f", s.GetPath("squid.conf")))
 	coordinators := startProxiedNetwork(s, addresses)
-	startLoadBalancers(s, addresses)
+	startLoadBalancers(s, addresses, require.Value(pki.LoadCredentials(s.GetPath("north-c0/credentials"))).KeyPair())
 
 	httpClient := &http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: require.Value(pki.LoadPool(s.GetPath("authority/ca.pem"))), ServerName: "localhost"}, ForceAttemptHTTP2: true,
@@ -189,8 +184,16 @@ func startProxiedNetwork(s *harness.Shell, addresses map[string]string) map[stri
 }
 
 // startLoadBalancers changes only the addresses, host names and files of the shipped settings.
-func startLoadBalancers(s *harness.Shell, addresses map[string]string) {
-	pair := require.Value(pki.LoadCredentials(s.GetPath("north-c0/credentials"))).KeyPair()
+func requirePrograms(t *testing.T, programs ...string) {
+	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not on PATH; install Debian's squid, haproxy and nginx-light", program)
+		}
+	}
+}
+
+func startLoadBalancers(s *harness.Shell, addresses map[string]string, pair *tls.Certificate) {
 	s.WriteFile("public.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))+
 		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: require.Value(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))})))
 	replacer := strings.NewReplacer(
