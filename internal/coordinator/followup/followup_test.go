@@ -269,6 +269,31 @@ func (n *network) advanceClock(duration time.Duration) {
 	n.startCoordinator("c0")
 }
 
+func TestClockStepStrandsNoFollowUp(t *testing.T) {
+	for name, stepClock := range map[string]func(*network){
+		"forward, just after the request": func(n *network) {
+			time.Sleep(time.Minute)
+			n.submitQuery("q", true)
+			n.clockOffset.Add(int64(3 * time.Hour))
+		},
+		"past the expiry and back": func(n *network) {
+			n.submitQuery("q", true)
+			n.expectStateAfterAMinute("q", client.FollowUpPending)
+			n.clockOffset.Add(int64(followup.Lifetime))
+			time.Sleep(time.Minute)
+			n.clockOffset.Store(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, func(_ *testing.T, n *network) {
+				stepClock(n)
+				n.setAbsence(evidence.ReasonNone, 0)
+				n.expectStateAfterAMinute("q", client.FollowUpChanged)
+			})
+		})
+	}
+}
+
 func TestFollowUpExpires(t *testing.T) {
 	for name, endFollowUp := range map[string]func(*testing.T, *network){
 		"after seven days": func(_ *testing.T, n *network) { n.clockOffset.Add(int64(followup.Lifetime)) },

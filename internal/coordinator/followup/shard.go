@@ -23,6 +23,10 @@ const (
 	fullScanInterval = time.Hour
 	scanTimeout      = 10 * time.Second
 
+	// A larger step of the agreed time starts a full scan. Another follows after clockSyncDelay, by when every coordinator has that time.
+	maxClockStep   = scanOverlap / 2
+	clockSyncDelay = 30 * time.Second
+
 	// A shard reads at most loadBatchSize first answers between two attempts, maxLoaderCount at a time.
 	loadBatchSize  = 32
 	maxLoaderCount = 4
@@ -33,9 +37,11 @@ type shard struct {
 	*worker
 	index int
 	// tasks is in the order of the next attempts. isKnown holds the events that the scans have seen.
-	tasks                     []*task
-	isKnown                   map[event]bool
-	scannedAt, fullyScannedAt time.Time
+	tasks                    []*task
+	isKnown                  map[event]bool
+	scannedAt, fullScanDueAt time.Time
+	// agreedScanTime is scannedAt in the agreed time, without a monotonic reading.
+	agreedScanTime time.Time
 }
 
 func (w *worker) runShard(ctx context.Context, index int) {
@@ -66,21 +72,26 @@ func (s *shard) scanEvents(ctx context.Context) error {
 	if startedAt.Sub(s.scannedAt) < scanInterval {
 		return nil
 	}
-	period, isFull := Lifetime, startedAt.Sub(s.fullyScannedAt) >= fullScanInterval
+	now := s.GetTime().Round(0)
+	hasClockStep := !s.scannedAt.IsZero() && (now.Sub(s.agreedScanTime)-startedAt.Sub(s.scannedAt)).Abs() > maxClockStep
+	period, isFull := Lifetime, hasClockStep || !startedAt.Before(s.fullScanDueAt)
 	if !isFull {
 		period = startedAt.Sub(s.scannedAt) + scanOverlap
 	}
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	now := s.GetTime()
 	events, err := s.listEvents(ctx, s.index, now.Add(-period))
 	if err != nil {
 		return err
 	}
 	wasKnown, tasks := s.isKnown, slices.DeleteFunc(slices.Clone(s.tasks), func(t *task) bool { return t.isFinished })
-	s.scannedAt = startedAt
+	s.scannedAt, s.agreedScanTime = startedAt, now
 	if isFull {
-		s.fullyScannedAt, s.isKnown = startedAt, map[event]bool{}
+		s.fullScanDueAt, s.isKnown = startedAt.Add(fullScanInterval), map[event]bool{}
+	}
+	if hasClockStep {
+		// A task can have been dropped as too old at the earlier time.
+		s.fullScanDueAt, wasKnown = startedAt.Add(clockSyncDelay), nil
 	}
 	hasTask, isListed, isClosed := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, t := range tasks {
