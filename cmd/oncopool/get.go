@@ -107,7 +107,7 @@ func printRecentAnswers(command *cobra.Command, apiClient *client.Client, isJSON
 			answer.Headline = "Broader, with " + answer.Relaxed + ": " + answer.Headline
 		}
 		if len(answer.FollowUps) > 0 {
-			answer.Headline += " [" + answertext.SummarizeFollowUps(answer.FollowUps) + "]"
+			answer.Headline += " [" + consultation.SummarizeFollowUps(answer.FollowUps) + "]"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", answer.CreatedAt.Format(time.RFC3339), answer.QueryID, answer.Profile, answer.Headline)
 	}

@@ -181,7 +181,7 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 		return err
 	}
 	if query.FollowUp {
-		result.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(command, apiClient, result.ListQueryIDs()...)})
+		result.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(command, apiClient, result.ListFollowedIDs()...)})
 	}
 	output := command.OutOrStdout()
 	if options.isJSON {

@@ -140,8 +140,8 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, err)
 	}
 	if b.hasFollowUps {
-		built.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(b.command, b.parser.apiClient, built.ListQueryIDs()...)})
-		result.FollowUp = answertext.SummarizeFollowUps(built.FollowUps)
+		built.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(b.command, b.parser.apiClient, built.ListFollowedIDs()...)})
+		result.FollowUp = consultation.SummarizeFollowUps(built.FollowUps)
 	}
 	result.Summary, result.Error, result.built = built.Summary, built.Summary.Incomplete, built
 	if built.IsIncomplete {

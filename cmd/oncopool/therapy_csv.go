@@ -31,7 +31,7 @@ func writeAnswerTherapyCSV(writer io.Writer, response *client.Response, relaxed 
 }
 
 func writeConsultationTherapyCSV(writer io.Writer, built *consultation.Consultation) error {
-	return writeTherapyCSV(writer, []boardResult{{built: built, Error: built.Summary.Incomplete, FollowUp: answertext.SummarizeFollowUps(built.FollowUps)}})
+	return writeTherapyCSV(writer, []boardResult{{built: built, Error: built.Summary.Incomplete, FollowUp: consultation.SummarizeFollowUps(built.FollowUps)}})
 }
 
 // writeTherapyCSV writes each patient's exact answer, and then the broader one. A failed query has a row with its error.

@@ -24,15 +24,3 @@ func FormatFollowUpLinks(links client.FollowUpLinks) string {
 	}
 	return text.String()
 }
-
-// SummarizeFollowUps returns the states, the further answers' ids and each changed headline, for a cell of a table.
-func SummarizeFollowUps(followUps []client.FollowUp) string {
-	summaries := make([]string, len(followUps))
-	for index, followUp := range followUps {
-		summaries[index] = strings.TrimSuffix("follow-up "+followUp.State+": "+followUp.QueryID, ": ")
-		if followUp.State == client.FollowUpChanged {
-			summaries[index] += " (" + followUp.Headline + ")"
-		}
-	}
-	return strings.Join(summaries, "; ")
-}

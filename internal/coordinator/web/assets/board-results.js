@@ -62,7 +62,7 @@ export async function exportResults(rows, notesOfList = []) {
     ...rows.map(({ patient, consultation, error }) => [
       patient.label, ...listSummaryCells(consultation), error?.message ?? consultation?.summary.incomplete ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
       [...patient.notes ?? [], ...notesOfList].join(" "), formatInternalNames(consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? ""),
-      summarizeFollowUps(consultation?.follow_ups),
+      summarizeFollowUps(consultation?.follow_ups, consultation?.exact.answer.query_id),
     ]),
   ]));
 }

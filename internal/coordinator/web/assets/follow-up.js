@@ -29,11 +29,15 @@ function renderFollowUp(followUp, scope, getHash) {
   return element;
 }
 
+/** @param {string} queryId @param {string} exactId */
+function isBroader(queryId, exactId) {
+  return queryId.replace(classSuffix, "") !== exactId.replace(classSuffix, "");
+}
+
 /** Returns how a query of a consultation differs from the asked profile. @param {string} queryId @param {string} exactId @param {FollowUp[]} followUps */
 function describeScope(queryId, exactId, followUps) {
   const hasClassLevel = followUps.some((other) => other.first_query_id === `${queryId}:c`);
-  const isBroader = queryId.replace(classSuffix, "") !== exactId.replace(classSuffix, "");
-  return [isBroader && "broader profile", classSuffix.test(queryId) && "by drug class", hasClassLevel && "by regimen"].filter(Boolean).join(", ");
+  return [isBroader(queryId, exactId) && "broader profile", classSuffix.test(queryId) && "by drug class", hasClassLevel && "by regimen"].filter(Boolean).join(", ");
 }
 
 /** @param {{follow_ups?: FollowUp[], follow_up_of?: string}} links @param {string} exactId @param {(queryId: string) => string} getHash */
@@ -44,9 +48,10 @@ export function renderFollowUpLinks({ follow_ups: followUps = [], follow_up_of: 
   ];
 }
 
-/** Returns the cell of an export, as `oncopool query --file` writes it. @param {FollowUp[]} followUps */
-export function summarizeFollowUps(followUps = []) {
-  const describeChange = ({ state, headline, therapies = [] }) => (state === "changed" ? ` (${formatTherapiesIn(headline, therapies)})` : "");
+/** Returns the cell of an export, as `oncopool query --file` writes it. @param {FollowUp[]} followUps @param {string} exactId */
+export function summarizeFollowUps(followUps = [], exactId = "") {
+  const describeChange = ({ state, headline, therapies = [], first_query_id: firstId }) =>
+    (state === "changed" ? ` (${isBroader(firstId, exactId) ? "broader profile: " : ""}${formatTherapiesIn(headline, therapies)})` : "");
   return followUps.map((followUp) => `follow-up ${followUp.state}${followUp.query_id ? `: ${followUp.query_id}` : ""}${describeChange(followUp)}`).join("; ");
 }
 
