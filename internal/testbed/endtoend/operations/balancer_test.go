@@ -3,7 +3,6 @@ package operations
 import (
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -60,8 +59,8 @@ func TestLoadBalancersPassOnOnlyAFinal503(t *testing.T) {
 		require.WaitUntil(t, time.Minute, balancer+" is ready", func() bool { return node.ProbeReadiness(t.Context(), httpClient, url) == nil })
 		for _, expectedStatus := range []int{http.StatusServiceUnavailable, http.StatusBadGateway} {
 			closesNextRequest.Store(expectedStatus == http.StatusBadGateway)
-			response := require.Value(httpClient.Post(url+"/v1/queries", "application/json", strings.NewReader("{}")))
-			require.Value(io.Copy(io.Discard, response.Body))
+			response, err := httpClient.Post(url+"/v1/queries", "application/json", strings.NewReader("{}"))
+			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			if response.StatusCode != expectedStatus {
 				t.Errorf("%s gave %d, expected %d", balancer, response.StatusCode, expectedStatus)
