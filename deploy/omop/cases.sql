@@ -82,8 +82,10 @@ dose AS (
   FROM exposure
   GROUP BY 1, 2, 3
 ),
+-- As in the importer, the depot of a GnRH analog lasts up to 182 days.
 dose_with_continuation AS (
-  SELECT *, start_date - max(greatest(supply_end_date, refill_end_date)) OVER earlier_own_dose <= 90 AS is_continuation
+  SELECT *, start_date - max(greatest(supply_end_date, refill_end_date, CASE WHEN drug ~* 'relin\M|leuprolide|degarelix' THEN start_date + 182 END))
+    OVER earlier_own_dose <= 90 AS is_continuation
   FROM dose
   WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
 ),

@@ -152,6 +152,9 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		}
 		return []fhir.Object{newNamedResult(5, "local", "DPYD genotyping", "").With("component", components)}
 	}
+	newScores := func(name string, namesAndValues ...string) []fhir.Object {
+		return []fhir.Object{newPanel(namesAndValues...)[0].With("code", fhir.Object{"text": name})}
+	}
 	for name, test := range map[string]struct {
 		resources     []fhir.Object
 		expectedTerms string
@@ -220,6 +223,22 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		"normal pharmacogene":  {newPanel("DPYD*2A", "Detected", "CYP2D6 phenotype", "Normal metabolizer"), "", true},
 		"poor pharmacogene":    {newPanel("DPYD*2A", "Not detected", "TPMT phenotype", "Poor metabolizer"), "", false},
 		"specimen component":   {newPanel("DPYD*2A", "Wild type", "Specimen type", "Blood"), "", false},
+		"named panel":          {newScores("Performance status", "ECOG", "4", "Pain score", "3"), "ecog 3+", false},
+		"ECOG panel":           {newScores("ECOG", "ECOG score", "4", "KPS", "30", "ECOG description", "bedbound"), "ecog 3+", false},
+		"good panel":           {newScores("Karnofsky / ECOG", "KPS", "90", "ECOG", "1", "ECOG description", "ambulatory"), "", false},
+		"second component":     {newScores("Assessment", "ECOG before illness", "0", "ECOG today", "4"), "", true},
+		"opposite components":  {newScores("Assessment", "ECOG", "1", "Zubrod", "4"), "", true},
+		"publisher of a scale": {[]fhir.Object{newNamedResult(5, "local", "ECOG-ACRIN Performance Status", "4 - Completely disabled")}, "", true},
+		"ECOG as a grade":      {[]fhir.Object{newNamedResult(5, "89247-1", "", "Grade 4")}, "ecog 3+", false},
+		"WHO PS":               {[]fhir.Object{newNamedResult(5, "local", "WHO PS", "4")}, "ecog 3+", false},
+		"unlisted gene":        {newPanel("DPYD*2A", "Detected", "NAT2 phenotype", "Normal metabolizer"), "", true},
+		"three-letter variant": {newPanel("DPYD*2A", "Detected", "DPYD Asp949Val", "*1/*1"), "", true},
+		"metastatic disease":   {[]fhir.Object{fhir.NewProblem("", "Metastatic liver disease")}, "liver metastases", false},
+		"other liver disease":  {[]fhir.Object{fhir.NewProblem("", "Bone metastases and liver disease")}, "bone metastases", false},
+		"organ before a slash": {[]fhir.Object{fhir.NewProblem("", "Liver/lymph node metastases")}, "liver metastases", false},
+		"denial after and":     {[]fhir.Object{fhir.NewProblem("", "Brain metastases and no liver metastases")}, "brain metastases", false},
+		"organ before primary": {[]fhir.Object{fhir.NewProblem("", "Metastasis to brain primary lung")}, "brain metastases", false},
+		"unknown primary":      {[]fhir.Object{fhir.NewProblem("", "Unknown primary liver metastases")}, "liver metastases", false},
 		"hormone resistance":   {[]fhir.Object{fhir.NewProblem("Z19.2", "")}, "", false},
 		"mention":              {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {

@@ -135,3 +135,24 @@ func TestDraftOrderWithAnotherUseReplacesNoPartner(t *testing.T) {
 		t.Errorf("got the profile %#v and the card %s, expected no prior therapy", sent, text)
 	}
 }
+
+func TestUnrelatedDraftOrderReplacesNoPartner(t *testing.T) {
+	arthritis, draft := fhir.NewProblem("M06.9", "").With("id", "arthritis"), newPastOrder(0, "docetaxel", "draft")
+	for name, test := range map[string]struct {
+		draft           fhir.Object
+		replacesPartner bool
+	}{
+		"cancer as the reason": {withReason(draft, "Lung adenocarcinoma"), true},
+		"unknown reason":       {withReason(draft, "protocol zq"), true},
+		"topical route":        {draft.With("dosageInstruction", []fhir.Object{{"route": fhir.Object{"text": "topical"}}}), false},
+		"another disease":      {withReason(draft, "Rheumatoid arthritis"), false},
+		"another Condition":    {draft.With("reasonReference", []fhir.Object{{"reference": "Condition/arthritis"}}), false},
+		"canceled":             {withReason(draft, "Adjuvant").With("status", "cancelled"), false},
+	} {
+		call := newCall("pemetrexed", slices.Concat(newCycles("pemetrexed", 70, 14), newCycles("carboplatin", 70, 14), []fhir.Object{lungCancer, arthritis})...)
+		call["context"].(fhir.Object)["draftOrders"] = fhir.NewBundle(test.draft, newPastOrder(0, "pemetrexed", "draft").With("id", "order"))
+		if text, sent := newFixture(t).submitCall(call); sent == nil || (len(sent.PriorTherapies) > 0) != test.replacesPartner || slices.Contains(sent.Qualifiers, "adjuvant") {
+			t.Errorf("%s: got the profile %#v and the card %s", name, sent, text)
+		}
+	}
+}

@@ -69,12 +69,8 @@ func decodeRequest(writer http.ResponseWriter, request *http.Request, hook strin
 	return call, nil
 }
 
-// selection is what the draft orders state. It is empty for patient-view.
-type selection struct {
-	drugs []string
-	// settings holds qualifiers, such as "adjuvant".
-	settings []string
-}
+// selection holds the draft orders of anticancer drugs. It is empty for patient-view.
+type selection []mcode.DraftOrder
 
 // readSelection reads the draft orders of anticancer drugs, if one of them is selected. Otherwise it returns a *review.Item if an order only looks like one.
 func (r *hookRequest) readSelection(terms *mapping.Mapping) (selected selection, err error) {
@@ -88,29 +84,32 @@ func (r *hookRequest) readSelection(terms *mapping.Mapping) (selected selection,
 	if err := collector.AddDocument(r.order.DraftOrders); err != nil {
 		return selected, newStatusError(http.StatusBadRequest, "context.draftOrders: %v", err)
 	}
-	isSelected := false
-	for _, key := range r.order.Selections {
-		if product := collector.FindOrderedMedication(key); product != nil && len(product.Missing) == len(product.Drugs) {
-			err = product.Missing[0]
-		} else if product != nil {
-			isSelected = true
+	if collector.CountOrders() > maxSelectionCount {
+		return nil, newStatusError(http.StatusBadRequest, "the count of medication orders in context.draftOrders exceeds the limit of %d", maxSelectionCount)
+	}
+	orders := collector.ListDraftOrders(r.order.DraftOrders, r.order.Selections)
+	for _, order := range orders {
+		if order.IsSelected && len(order.Product.Missing) < len(order.Product.Drugs) {
+			return orders, nil // context.selections has only the newly selected orders, so the regimen is that of all drafts.
+		} else if order.IsSelected {
+			err = order.Product.Missing[0]
 		}
 	}
-	if !isSelected {
-		return selected, err
-	}
-	// context.selections has only the newly selected orders, so the regimen is that of all drafts.
-	keys := collector.ListOrderKeys()
-	if len(keys) > maxSelectionCount {
-		return selected, newStatusError(http.StatusBadRequest, "the count of medication orders in context.draftOrders exceeds the limit of %d", maxSelectionCount)
-	}
-	for _, key := range keys {
-		if product := collector.FindOrderedMedication(key); product != nil {
-			for _, given := range product.Drugs {
-				selected.drugs = append(selected.drugs, given.Name)
+	return nil, err
+}
+
+// listTerms returns the drugs and the settings, such as "adjuvant", of the orders for cancer. A selected drug counts whatever its reason is.
+func (s selection) listTerms(chart *mcode.Chart, cancer *mcode.Cancer) (drugs, settings []string) {
+	for _, order := range s {
+		canTreat := chart.CanTreat(order, cancer)
+		if canTreat && order.Setting != "" {
+			settings = append(settings, order.Setting)
+		}
+		if canTreat || order.IsSelected {
+			for _, given := range order.Product.Drugs {
+				drugs = append(drugs, given.Name)
 			}
 		}
 	}
-	selected.settings = collector.ListOrderSettings(r.order.DraftOrders, keys)
-	return selected, nil
+	return drugs, settings
 }

@@ -143,7 +143,7 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 	if hook == orderSelectHook {
 		selected, err = call.readSelection(terms)
 		unknownDrug, _ = errors.AsType[*review.Item](err)
-		if len(selected.drugs) == 0 && unknownDrug == nil {
+		if len(selected) == 0 && unknownDrug == nil {
 			return nil, err
 		}
 	}

@@ -88,12 +88,13 @@ func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mappi
 	var unsentQualifiers []string
 	lineage := terms.Definition.Vocabulary.Lineage(cancer.Type)
 	metastases, possibleMetastases := chart.ListMetastasisTerms(cancer)
-	stated := slices.DeleteFunc(slices.Concat(record.conditions, selected.settings, metastases), func(term string) bool {
+	selectedDrugs, selectedSettings := selected.listTerms(chart, cancer)
+	stated := slices.DeleteFunc(slices.Concat(record.conditions, selectedSettings, metastases), func(term string) bool {
 		return term == mcode.CastrationResistanceTerm && !slices.Contains(lineage, "PROSTATE")
 	})
 	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, slices.Concat(cancer.Names, cancer.ListSiteNames()), stated, base)
 	today := timeline.NewCalendarDay(time.Now())
-	history := readHistory(chart, cancer, terms, selected.drugs, today)
+	history := readHistory(chart, cancer, terms, selectedDrugs, today)
 	base.PriorTherapies = history.priorDrugs
 	for _, term := range possibleMetastases {
 		if !slices.Contains(base.Qualifiers, term) && eligibility.DependsOnQualifier(lineage, term) {

@@ -73,6 +73,16 @@ func TestMarkerColumnIsParsedAfterItsHeading(t *testing.T) {
 	})
 }
 
+func TestGeneAloneKeepsItsMeaningBesideAnotherGenesResult(t *testing.T) {
+	expectLists(t, map[string]string{
+		"Dx,Findings,ALK result\nLUAD,EGFR,negative":                         "[marker] " + describeList("Dx,Findings\nLUAD,EGFR mutation; ALK negative"),
+		"Label,Dx,Mutations,Biomarkers (+/-)\nA,IDC,TP53,HER2+":              describeList("Label,Dx,Findings\nA,IDC,TP53 mutation; HER2+"),
+		"Dx,Findings,EGFR result\nLUAD,EGFR,negative":                        "[marker] Row 2 !findings",
+		"Dx,Findings,KRAS result\nCOAD,RAS,wild type":                        "[marker] Row 2 !findings",
+		buildMergedFile(t, "Dx,Findings\nCOAD,KRAS,NRAS wild type", "B1:C1"): "Row 2 !findings",
+	})
+}
+
 func TestColumnsOfFindingsAreJoined(t *testing.T) {
 	expectLists(t, map[string]string{
 		"Dx,Findings 1,Findings 2\nLUAD,KRAS G12C,-\nCOAD,none,MSI-H\nLUAD,KRAS G12C,pending\nLUAD,EGFR,pending":                              "Row 2 LUAD|KRAS:G12C / Row 3 COAD|MSI:high / Row 4 LUAD|KRAS:G12C / Row 5 !findings",

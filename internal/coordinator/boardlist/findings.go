@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/boardlist/table"
 	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // This file joins a patient's cells of findings, tests and results into one text. Only the grammar interprets that text.
@@ -52,6 +53,8 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 			case !isOwnColumn && sectionPattern.MatchString(joined):
 				patient.blockFindings("a heading in one cell of findings may apply to the next cell; put the patient's findings into one cell")
 				joined += "; "
+			case isOwnColumn && canBeResult && l.startsWithOtherGene(text, texts[len(texts)-1]): // The full stop keeps the gene out of a list with that result.
+				joined += ". " + notation.CellSeparator + " "
 			case isOwnColumn && strings.ContainsAny(joined+text, "\n:"):
 				joined += " " + notation.CellSeparator + " "
 			default:
@@ -61,6 +64,18 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 		}
 	}
 	patient.Values.Findings = joined
+}
+
+// startsWithOtherGene reports whether the first finding of text is of a gene that previous lacks, so that it cannot be the result of previous.
+func (s *Source) startsWithOtherGene(text, previous string) bool {
+	statements := s.parseStatements(text)
+	if len(statements) == 0 || !statements[0].NamesGene || len(statements[0].Findings) == 0 {
+		return false
+	}
+	genes := profile.ListInvolvedGenes(statements[0].Findings[0])
+	return !slices.ContainsFunc(s.listFindings(previous), func(finding profile.Biomarker) bool {
+		return slices.ContainsFunc(profile.ListInvolvedGenes(finding), func(gene string) bool { return slices.Contains(genes, gene) })
+	})
 }
 
 // hasOtherFindings reports whether row has a cell in a Findings or Marker column other than column.

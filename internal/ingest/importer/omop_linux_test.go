@@ -120,6 +120,9 @@ func TestOMOPQueryReadsRefillsAndValues(t *testing.T) {
 3 erlotinib,advanced,,2020-07-25,2020-07-25
 4 erlotinib,advanced,,2020-02-01,2020-07-25
 5 trastuzumab,advanced,,2020-02-01,2020-02-01
+5 erlotinib,advanced,,2021-02-01,2021-12-01
+5 leuprolide,advanced,,2021-02-01,2021-02-01
+5 leuprolide,advanced,,2021-08-02,2021-08-02
 6 carboplatin,adjuvant,,2020-02-01,2020-02-01
 6 erlotinib,adjuvant,,2021-02-01,2021-02-01
 6 erlotinib,adjuvant,,2021-12-01,2021-12-01

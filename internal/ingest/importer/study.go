@@ -221,7 +221,10 @@ func convertSurvival(status, monthsText string) []clinicalCell {
 }
 
 func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error) {
-	positions, err := table.findColumns(0, []string{"TREATMENT_TYPE"}, []string{"TREATMENT_SUBTYPE", "SUBTYPE"}, []string{"REGIMEN_INDICATION"}, []string{"TREATMENT_INTENT", "INTENT"})
+	positions, err := table.findColumns(0, []string{"TREATMENT_TYPE"}, []string{"TREATMENT_SUBTYPE"}, []string{"SUBTYPE"}, []string{"REGIMEN_INDICATION"},
+		[]string{"TREATMENT_INTENT"}, []string{"INTENT"})
+	eventPosition, eventErr := findColumn(table.foldedHeader, "event_type")
+	var unreadPositions []int
 	parseDrugs := memoizeFunction(func(text string) *drugCell { return parseDrugCell(s.terms, text, s.terms.ResolveDrugs) })
 	canBeAdjuvant := memoizeFunction(s.canBeAdjuvant)
 	handleRow, clinicalErr := s.newClinicalHandler(table, true, func(row studyRow, course *clinicalRow) error {
@@ -236,15 +239,45 @@ func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error
 			return nil
 		}
 		if _, isMapped := s.terms.Columns["setting"]; !isMapped {
-			if index := slices.IndexFunc(positions, func(position int) bool { return canBeAdjuvant(row.getField(position)) }); index >= 0 {
-				course.cells = slices.Insert(course.cells, 0, clinicalCell{columnSetting, strings.Clone(row.getField(positions[index]))})
+			var texts []string
+			for _, position := range positions {
+				texts = append(texts, row.getField(position))
+			}
+			if event := row.getField(eventPosition); containsAny(event, "planned", "intended") {
+				texts = append(texts, event)
+			}
+			texts = append(texts, findAdjuvantCell(row, unreadPositions))
+			if index := slices.IndexFunc(texts, canBeAdjuvant); index >= 0 {
+				course.cells = slices.Insert(course.cells, 0, clinicalCell{columnSetting, strings.Clone(texts[index])})
 			}
 		}
 		s.courseRows = append(s.courseRows, course)
 		return nil
 	})
+	if err := errors.Join(err, eventErr, clinicalErr); err != nil {
+		return nil, err
+	}
+	for position, heading := range table.header {
+		_, isMapped := s.terms.LookupEntry(mapping.Headings, mapping.NewTerm(heading))
+		if !isMapped && !slices.Contains(positions, position) && !slices.Contains(s.tables[len(s.tables)-1].positions[:], position) {
+			unreadPositions = append(unreadPositions, position)
+		}
+	}
 	s.courseRows = []*clinicalRow{}
-	return handleRow, errors.Join(err, clinicalErr)
+	return handleRow, nil
+}
+
+// findAdjuvantCell returns the first cell of row at positions that mentions the adjuvant setting, or that affirms a heading that does so.
+func findAdjuvantCell(row studyRow, positions []int) string {
+	for _, position := range positions {
+		text, heading := row.getField(position), row.table.header[position]
+		if mapping.MentionsAdjuvant(text) {
+			return text
+		} else if slices.Contains([]string{"yes", "y", "true", "1"}, strings.ToLower(text)) && mapping.MentionsAdjuvant(heading) {
+			return heading
+		}
+	}
+	return ""
 }
 
 // radioligandPattern matches the isotopes of systemic drugs that studies list as radiation.

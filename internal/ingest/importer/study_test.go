@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"strings"
@@ -244,5 +245,20 @@ func TestOneRowPerDrugCountsForARegimenTherapy(t *testing.T) {
 	course := result.Courses[0]
 	if mask := cohort.ResolveTherapies(&definition.Definition{Therapies: []eligibility.Therapy{{Name: "capox"}}}, course.Therapy, course.Drugs); mask != 1 {
 		t.Errorf("the therapy mask is %b, expected 1", mask)
+	}
+}
+
+func TestAdjuvantCourseOfAStudyIsDroppedUnderAnyHeading(t *testing.T) {
+	for columns, expected := range map[[2]string]string{
+		{"THERAPY_TYPE", "Adjuvant"}: "0 0", {"TREATMENT_SUBTYPE|SUBTYPE", "Chemotherapy|Adjuvant"}: "0 0", {"ADJUVANT", "Yes"}: "0 0",
+		{"NOTES", "relapse after adjuvant therapy"}: "0 1", {"ADJUVANT|NOTES|EVENT_TYPE", "No|well tolerated|TREATMENT"}: "1 0", {"EVENT_TYPE", "Planned treatment"}: "0 1",
+	} {
+		result := require.Value(readFiles(t, newStudyFiles(map[string]string{
+			patientFile: "PATIENT_ID|OS_STATUS|OS_MONTHS\na|0:LIVING|30\n", sampleFile: "SAMPLE_ID|PATIENT_ID|ONCOTREE_CODE\nt1|a|LUAD\n",
+			"data_timeline_treatment.txt": "PATIENT_ID|START_DATE|STOP_DATE|AGENT|" + columns[0] + "\na|10|100|carboplatin|" + columns[1] + "\n",
+		}), "", ""))
+		if actual := fmt.Sprint(len(result.Courses), len(result.ReviewEntries)); actual != expected {
+			t.Errorf("%q: got the counts %s of courses and review entries, expected %s", columns, actual, expected)
+		}
 	}
 }

@@ -2,11 +2,13 @@ package mapping
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/review"
+	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -34,22 +36,34 @@ func (m *Mapping) ResolveECOG(term Term) (ecog string, item *review.Item) {
 	return "", ECOG.NewItem(term)
 }
 
+// StatesPoorECOG reports whether text permits only the scores 3 and 4.
+func StatesPoorECOG(text string) bool {
+	lowest, _ := parseECOGRange(text)
+	return notation.ListECOGQualifiers(strconv.Itoa(lowest)) != nil || notation.ListECOGQualifiers(text) != nil
+}
+
 // parseECOG returns "" unless every score that text permits has the same value.
 func parseECOG(text string) string {
-	match := ecogPattern.FindStringSubmatch(review.FoldKey(text))
-	if match == nil {
+	lowest, highest := parseECOGRange(text)
+	if profile.GetECOGValue(lowest) != profile.GetECOGValue(highest) {
 		return ""
 	}
+	return profile.GetECOGValue(lowest)
+}
+
+// parseECOGRange returns the scores that text permits, which are all of them if it is not understood.
+func parseECOGRange(text string) (lowest, highest int) {
+	match := ecogPattern.FindStringSubmatch(review.FoldKey(text))
+	if match == nil {
+		return 0, profile.MaxECOGScore
+	}
 	const scores = "01234"
-	lowest := strings.Index(scores, match[2])
-	highest := lowest
+	lowest = strings.Index(scores, match[2])
+	highest = lowest
 	if match[1]+match[3] != "" {
 		highest = profile.MaxECOGScore
 	} else if match[4] != "" {
 		highest = strings.Index(scores, match[4])
 	}
-	if profile.GetECOGValue(lowest) != profile.GetECOGValue(highest) {
-		return ""
-	}
-	return profile.GetECOGValue(lowest)
+	return lowest, highest
 }

@@ -83,6 +83,10 @@ type Chart struct {
 
 	findings []finding // sorted by date
 	spreads  []spread
+	// cancersByKey has several cancers for a Condition that fits more than one.
+	cancersByKey map[string][]*Cancer
+	// otherConditions has every other Condition.
+	otherConditions map[string]otherCondition
 }
 
 // chartSource holds what a Collector has of one person. patient is nil without a Patient resource.
@@ -105,10 +109,6 @@ type chartBuilder struct {
 	birth timeline.Date
 	// sortedRecords holds the patient's records in order of their keys.
 	sortedRecords []*record
-	// cancersByKey has several cancers for a Condition that fits more than one.
-	cancersByKey map[string][]*Cancer
-	// otherConditions has every other Condition.
-	otherConditions map[string]otherCondition
 	// scoreTextDates has the date of each content with isScoreText.
 	scoreTextDates []timeline.Date
 	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
@@ -125,9 +125,11 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		return &Chart{PatientID: patientID, Exclusion: "the Patient is a test patient, by its security label, tag or name"}
 	}
 	b := &chartBuilder{
-		Collector: c, Chart: &Chart{PatientID: patientID, HasPatient: source.patient != nil, HasEncounter: source.hasEncounter, LastContact: toRange(source.contactDate)},
-		cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]otherCondition{}, exclusionsByKey: map[string]string{},
-		isPathogenicByKey: map[string]bool{}, isAmbiguousByKey: map[string]bool{},
+		Collector: c, Chart: &Chart{
+			PatientID: patientID, HasPatient: source.patient != nil, HasEncounter: source.hasEncounter, LastContact: toRange(source.contactDate),
+			cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]otherCondition{},
+		},
+		exclusionsByKey: map[string]string{}, isPathogenicByKey: map[string]bool{}, isAmbiguousByKey: map[string]bool{},
 	}
 	if birth := toRange(person.birthDate); birth.IsBefore(b.latestDay) {
 		b.birth = birth

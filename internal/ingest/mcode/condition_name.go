@@ -50,6 +50,7 @@ func (c *Collector) parseConditionName(name string, bodySite tokenList) conditio
 	tokens = slices.DeleteFunc(tokens, func(item token) bool {
 		return name[item.start:item.end] == "MetS" || name[item.start:item.end] == "METs"
 	})
+	tokens = restoreOrgans(name, tokens)
 	parsed := conditionName{isUnderstood: !tokens.hasRole(roleUnknown)}
 	parsed.mentionsCancer = tokens.hasRole("cancer", "histology") || tokens.hasRole("malignant") && tokens.hasRole("tumor")
 	isMetastasis := tokens.hasRole(metastasisRoles...)
@@ -78,6 +79,23 @@ func (c *Collector) parseConditionName(name string, bodySite tokenList) conditio
 		parsed.addState(classifyMetastasis(sites))
 	}
 	return parsed
+}
+
+// restoreOrgans returns tokens, which are of name, with the organ of "metastatic liver disease", and with "and" for the slash in "liver/lymph nodes".
+func restoreOrgans(name string, tokens tokenList) (restored tokenList) {
+	for index, item := range tokens {
+		if index > 0 {
+			previous := tokens[index-1]
+			if organ, isDisease := strings.CutSuffix(item.entry, "_disease"); isDisease && item.role == "disease" && previous.entry == "metastatic" {
+				item.role, item.entry = conditionLexicon.getRole(organ), organ
+			}
+			if item.role == "nodal" && strings.Contains(name[previous.end:item.start], "/") {
+				restored = append(restored, token{roleNeutral, "and", previous.end, item.start})
+			}
+		}
+		restored = append(restored, item)
+	}
+	return restored
 }
 
 // readCancerWord decides whether tokens[cancerIndex] is the subject of the name, and whether it is denied.
@@ -111,7 +129,7 @@ func classifyMetastasis(sites tokenList) spreadState {
 			return slices.EqualFunc(previous[max(0, len(previous)-len(roles)):], roles, func(other token, role string) bool { return other.role == role })
 		}
 		switch word := cmp.Or(siteNamesByWord[item.entry], strings.ReplaceAll(item.entry, "_", " ")) + " "; {
-		case next.role == "nodal", isAfter("nodal", "of"), next.role == "disease", next.entry == "cyst", next.entry == "primary":
+		case next.role == "nodal", isAfter("nodal", "of"), next.role == "disease", next.entry == "cyst", isPrimaryOrgan(sites, index):
 			// The organ locates something else, as in "hepatic lymph nodes" or "liver cyst".
 		case (next.role == "tumor" || next.entry == "lesion" || next.entry == "lesions") && !isAfter("metastasis"):
 			state.possibleSites += word
@@ -120,6 +138,21 @@ func classifyMetastasis(sites tokenList) spreadState {
 		}
 	}
 	return state
+}
+
+// isPrimaryOrgan reports whether a word "primary" beside sites[index] describes that organ, unlike in "metastasis to brain, primary colon".
+func isPrimaryOrgan(sites tokenList, index int) bool {
+	getToken := func(offset int) token {
+		if index+offset < 0 || index+offset >= len(sites) {
+			return token{role: roleNeutral}
+		}
+		return sites[index+offset]
+	}
+	hasOwnOrgan := func(other token) bool {
+		return other.role == "organ" || other.role == "site" || other.entry == "unknown"
+	}
+	return getToken(1).entry == "primary" && getToken(-1).entry != "to" && !hasOwnOrgan(getToken(2)) ||
+		getToken(-1).entry == "primary" && !sites[index:].hasRole("metastasis") && getToken(-2).entry != "unknown" && getToken(1).entry != "and"
 }
 
 // siteNamesByWord translates the words of lexicon.txt that the profile grammar has under another name.
@@ -150,10 +183,14 @@ func removeDeniedSpreads(tokens tokenList) (kept tokenList) {
 }
 
 // startsClause is false for a final doubt, as in "liver metastases, suspected", which belongs to the previous clause.
-// A denial starts a clause only directly after a cancer or a spread, because "cannot rule out" denies nothing.
+// A denial starts a clause only directly after a cancer or a spread, or as "and no", because "cannot rule out" denies nothing.
 func startsClause(tokens tokenList, index int) bool {
 	if tokens[index].role == "denial" {
-		return index < len(tokens)-1 && tokens[index-1:index].hasRole("cancer", "histology", "metastasis", "organ", "site")
+		previous := index - 1
+		if previous > 0 && tokens[previous].entry == "and" && slices.Contains([]string{"no", "without"}, tokens[index].entry) {
+			previous--
+		}
+		return index < len(tokens)-1 && tokens[previous:previous+1].hasRole("cancer", "histology", "metastasis", "organ", "site")
 	}
 	isFinalDoubt := index == len(tokens)-2 && tokens[index+1].role == "denial"
 	return tokens[index].role == "boundary" && !isFinalDoubt

@@ -141,14 +141,14 @@ func (r *resource) hasKnownCode() bool {
 }
 
 func (c *Collector) readObservation(item *resource) content {
-	switch readScale := selectScaleReader(item.Code); {
+	switch {
 	case item.Code.hasCode(diseaseStatusCodes...):
 		if !item.hasCodedValue() {
 			return content{}
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm()), statusRank: getStatusRank(item.Status)}
-	case readScale != nil:
-		return readScale(c, item)
+	case selectScaleReader(item.Code) != nil:
+		return c.readScales(item)
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):
@@ -160,7 +160,7 @@ func (c *Collector) readObservation(item *resource) content {
 	}
 	read := c.readResult(item)
 	if read.kind == kindNone {
-		return cmp.Or(c.readScaleComponent(item), read)
+		return cmp.Or(c.readScales(item), read)
 	}
 	return read
 }

@@ -51,7 +51,10 @@ var (
 	// riskSuffixPattern matches the mark of a hierarchical condition category, which record systems append to a diagnosis.
 	riskSuffixPattern = lazyregexp.New(`(?: *\((?:(?:CMS|HHS)[/ -])?HCC\))+$`)
 	// variantNamePattern matches a star allele, a coding or protein change, a haplotype or a dbSNP id.
-	variantNamePattern = lazyregexp.New(`(?i)\*\d|\b[cp]\.|\b(?:rs|IVS|HapB)\d|[ACGT]>[ACGT]|\b[A-Z]\d{2,}[A-Z]\b`)
+	variantNamePattern = lazyregexp.New(`(?i)\*\d|\b[cp]\.|\b(?:rs|IVS|HapB)\d|[ACGT]>[ACGT]|\b(?:[A-Z]|[A-Z]{3})\d{2,}(?:[A-Z]|[A-Z]{3})\b`)
+	// wholeGenePattern matches a whole name of a result that describes DPYD or UGT1A1, and neither one variant nor another gene.
+	wholeGenePattern = lazyregexp.New(`(?i)^(?:(?:dpy?d|dihydropyrimidine dehydrogenase|ugt1a1|gene(?:tic)?|(?:geno|pheno|diplo)typ(?:e|ing)|metaboli[sz]er|metabolic|enzyme|activity|` +
+		`status|predicted|overall|interpretation|result|display name|test|panel)\b[ /():,-]*)+$`)
 	// otherComponentPattern matches the name of a panel's component that is about another pharmacogene, or is no result.
 	otherComponentPattern = lazyregexp.New(`(?im)\b(?:CYP ?\d|SLCO1B1|TPMT|NUDT15|G6PD|VKORC1|TYMS|MTHFR)|^(?:test )?(?:method|specimen|sample)(?:ology| type| source)?$`)
 )
@@ -227,7 +230,8 @@ func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientRe
 		case result.term != "":
 			return []patientResult{result}
 		case result.isRead:
-			isGeneNormal = isGeneNormal || !isOneVariant && normalPhenotypePattern.MatchString(result.text)
+			isWholeGene := value.Code.hasCode(t.codes...) || !isOneVariant && slices.ContainsFunc(value.Code.toTerm().Names, wholeGenePattern.MatchString)
+			isGeneNormal = isGeneNormal || isWholeGene && normalPhenotypePattern.MatchString(result.text)
 		case !isOneVariant || !slices.ContainsFunc(texts, absentVariantPattern.MatchString):
 			unreadTexts = append(unreadTexts, result.text)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
-	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
@@ -23,7 +22,7 @@ var (
 	// karnofskyCodes holds the LOINC code of the Karnofsky score.
 	karnofskyCodes = []string{"89243-0"}
 	// ecogNamePattern matches a whole name of the scale. ECoG is also an electrocorticogram, whose value is no score.
-	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|eastern co-?operative oncology group|zubrod|who|ps|performance|status|scale|score|grade|assessment|finding|result|value|` +
+	ecogNamePattern = lazyregexp.New(`(?i)^((ecog|eastern co-?operative oncology group|acrin|zubrod|who|ps|performance|status|scale|score|grade|assessment|finding|result|value|` +
 		`physician|provider|clinician|nurse|nursing|rated|assessed|by|current|` +
 		`observable entity|0 ?(-|to) ?[45])[ /():,-]*)+$`)
 )
@@ -38,16 +37,21 @@ func (c concept) mentionsAny(words ...string) bool {
 }
 
 func (c concept) namesECOG() bool {
-	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance") && slices.ContainsFunc(c.toTerm().Names, func(name string) bool {
-		return ecogNamePattern.MatchString(name) && !scoreAnnotationPattern.MatchString(name)
+	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "who performance", "who ps", "who-ps") && slices.ContainsFunc(c.toTerm().Names, func(name string) bool {
+		return ecogNamePattern.MatchString(name) && !namesScoreAnnotation(name)
 	})
 }
 
 var (
-	// scoreAnnotationPattern matches the name of a field that describes a score, or that concerns the trial group ECOG-ACRIN.
-	scoreAnnotationPattern  = lazyregexp.New(`(?im)\b(?:date|used|acrin)\b|\bby\W*$`)
+	scoreAnnotationPattern  = lazyregexp.New(`(?im)\b(?:date|used)\b|\bby\W*$`)
+	scoreWordPattern        = lazyregexp.New(`(?i)performance|\b(?:ps|score|scale|grade)\b`)
 	karnofskyAcronymPattern = lazyregexp.New(`\bKPS\b`)
 )
+
+// namesScoreAnnotation reports whether name is that of a field that describes a score, or that concerns only the trial group ECOG-ACRIN.
+func namesScoreAnnotation(name string) bool {
+	return scoreAnnotationPattern.MatchString(name) || strings.Contains(strings.ToLower(name), "acrin") && !scoreWordPattern.MatchString(name)
+}
 
 // selectScaleReader returns the reader of the performance status that code names, or nil.
 func selectScaleReader(code concept) func(*Collector, *resource) content {
@@ -64,23 +68,53 @@ func selectScaleReader(code concept) func(*Collector, *resource) content {
 	return nil
 }
 
-// readScaleComponent returns the performance status among the components of a panel. It prefers an ECOG score.
-func (c *Collector) readScaleComponent(item *resource) (read content) {
+// readScales returns the one performance status that the value and the components of item state.
+func (c *Collector) readScales(item *resource) (read content) {
 	for _, component := range item.Component {
 		if readScale := selectScaleReader(component.Code); readScale != nil {
-			if next := readScale(c, &resource{codedValue: component}); read.kind == kindNone || read.ecog == "" && next.ecog != "" {
-				read = next
-			}
+			read = mergeScores(read, readScale(c, &resource{codedValue: component}))
 		}
+	}
+	isPanel := read.kind != kindNone && !item.hasCodedValue() && !item.hasNumericValue() && !item.Code.hasCode(ecogGradeCodes...)
+	if readScale := selectScaleReader(item.Code); readScale != nil && !isPanel {
+		read = mergeScores(readScale(c, item), read)
 	}
 	return read
 }
 
+// mergeScores returns the status of an Observation with two readings. It is unread if they disagree, or if an unread one can be poor beside a good one.
+func mergeScores(first, second content) content {
+	const absent, harmless, comment, unread, score = 0, 1, 2, 3, 4
+	getRank := func(read content) int {
+		switch {
+		case read.kind == kindNone:
+			return absent
+		case read.ecog != "" || read.hasPoorECOG:
+			return score
+		case read.isOtherScale:
+			return harmless
+		case read.isScoreText:
+			return comment
+		}
+		return unread
+	}
+	if getRank(second) > getRank(first) || first.ecog == "" && second.ecog != "" {
+		first, second = second, first
+	}
+	switch {
+	case getRank(second) == unread && !first.hasPoorECOG:
+		return second
+	case getRank(second) == score && (first.hasPoorECOG != second.hasPoorECOG || second.ecog != "" && first.ecog != second.ecog):
+		return content{kind: kindPerformance, note: "the scores of one Observation disagree, so none is used"}
+	}
+	return first
+}
+
 // performanceMentionPattern matches a name that can be that of a performance status.
-var performanceMentionPattern = lazyregexp.New(`\b(?:ECOG|[Ee]cog)(?:\b|_)|(?i:operative oncology group|zubrod|performance (?:status|score|scale))`)
+var performanceMentionPattern = lazyregexp.New(`\b(?:ECOG|[Ee]cog|WHO[ -]PS)(?:\b|_)|(?i:operative oncology group|zubrod|performance (?:status|score|scale))`)
 
 func (c concept) mentionsPerformanceStatus() bool {
-	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "performance s") && performanceMentionPattern.MatchString(joinNames(c))
+	return c.mentionsAny("ecog", "operative oncology group", "zubrod", "performance s", "who ps", "who-ps") && performanceMentionPattern.MatchString(joinNames(c))
 }
 
 // readUnknownScale reads a score whose name is only partly understood. It gives no ECOG. Unless its value
@@ -91,7 +125,7 @@ func (c *Collector) readUnknownScale(item *resource) content {
 	score := c.readScore(term)
 	percentage, _ := strconv.ParseFloat(strings.TrimSuffix(cmp.Or(term.Names...), "%"), 64) // 0 for any other text
 	isText := !score.hasPoorECOG && percentage == 0
-	isHarmless := !score.hasPoorECOG && score.reviewItems == "" || percentage >= minAmbulatoryPercentage || isText && scoreAnnotationPattern.MatchString(joinNames(item.Code))
+	isHarmless := !score.hasPoorECOG && score.reviewItems == "" || percentage >= minAmbulatoryPercentage || isText && namesScoreAnnotation(joinNames(item.Code))
 	return content{kind: kindPerformance, isOtherScale: isHarmless, isScoreText: isText && !isHarmless, note: "the name of the performance status is not understood, so its score is not used"}
 }
 
@@ -123,8 +157,7 @@ func (c *Collector) readScore(term mapping.Term) content {
 	if score, isMapped := c.mapping.LookupEntry(mapping.ECOG, term); isMapped {
 		scores = []string{score}
 	}
-	isPoor := func(score string) bool { return notation.ListECOGQualifiers(score) != nil }
-	read := content{kind: kindPerformance, ecog: ecog, hasPoorECOG: slices.ContainsFunc(scores, isPoor)}
+	read := content{kind: kindPerformance, ecog: ecog, hasPoorECOG: slices.ContainsFunc(scores, mapping.StatesPoorECOG)}
 	if unresolved != nil {
 		read.addReviewItem(mapping.ECOG, term)
 	}

@@ -42,36 +42,6 @@ func listBundleEntries(bundles ...json.RawMessage) (entries []*bundleEntry) {
 	return slices.DeleteFunc(entries, func(item *bundleEntry) bool { return item == nil })
 }
 
-// ListOrderKeys returns the key of each MedicationRequest. It must precede TakeExport.
-func (c *Collector) ListOrderKeys() (keys []string) {
-	for _, item := range c.orderedRecords {
-		if item.hasType("MedicationRequest") {
-			keys = append(keys, item.key)
-		}
-	}
-	return keys
-}
-
-// ListOrderSettings returns the qualifiers "adjuvant" and "neoadjuvant" that the selected orders state. draftOrders must have passed AddDocument.
-func (c *Collector) ListOrderSettings(draftOrders json.RawMessage, selections []string) (settings []string) {
-	isSelected := map[string]bool{}
-	for _, selection := range selections {
-		isSelected[c.resolveReference(selection)] = c.FindOrderedMedication(selection) != nil
-	}
-	for _, item := range listBundleEntries(draftOrders) {
-		if !isSelected[item.Resource.ResourceType+"/"+item.Resource.ID] && !isSelected[c.resolveReference(item.FullURL)] {
-			continue
-		}
-		var read content
-		if c.readReasons(&read, &item.Resource); read.dose.IsAdjuvant {
-			settings = append(settings, "adjuvant")
-		} else if read.dose.IsNeoadjuvant {
-			settings = append(settings, "neoadjuvant")
-		}
-	}
-	return settings
-}
-
 // HasAnticancerName reports whether a word of the product's name is that of an anticancer drug or abbreviates one, as OSIMERT does.
 func (m *Medication) HasAnticancerName() bool {
 	isAnticancer := func(entry drug.Drug) bool { return !entry.IsSupportive() }

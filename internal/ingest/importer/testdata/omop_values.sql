@@ -25,3 +25,9 @@ INSERT INTO drug_exposure SELECT generate_series(6, 7), 106, '2021-12-01', '2021
 -- Unknown values concern only the later courses.
 INSERT INTO measurement VALUES (8, 120, NULL, '2021-01-01', 0, 'Multiple'), (8, 120, NULL, '2021-01-02', 0, 'See report');
 INSERT INTO drug_exposure VALUES (8, 10, '2021-02-01', '2021-02-01');
+
+-- A depot every 182 days does not resume, so it ends no refills.
+INSERT INTO concept VALUES (151, 'ENDOCRINE THERAPY', 'ATC', 'ATC 2nd', 'L02'), (152, 'leuprolide', 'RxNorm', 'Ingredient', '');
+INSERT INTO concept_ancestor VALUES (151, 152), (152, 152);
+INSERT INTO drug_exposure VALUES (5, 106, '2021-02-01', '2021-03-02', 0, 131, 30, NULL, NULL, 11);
+INSERT INTO drug_exposure VALUES (5, 106, '2021-12-01', '2021-12-01'), (5, 152, '2021-02-01', '2021-02-01'), (5, 152, '2021-08-02', '2021-08-02');
