@@ -7,19 +7,41 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-func TestIdleCoordinatorHasTheDefinitionWhenAwaitDefinitionReturns(t *testing.T) {
+func readTwoDefinitions(t *testing.T) (first, proposed *definitions.Loaded) {
 	path := filepath.Join(t.TempDir(), "therapies.txt")
 	require.NoError(t, os.WriteFile(path, []byte("platinum\n"), 0o600))
-	first, proposed := require.Value(definitions.ReadFiles(&config.Network{})), require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
+	return require.Value(definitions.ReadFiles(&config.Network{})), require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
+}
+
+func TestRestoredDefinitionIsTheOnlyAllowedOneWhenRestoreDefinitionReturns(t *testing.T) {
+	first, expected := readTwoDefinitions(t)
+	synctest.Test(t, func(t *testing.T) {
+		store := kvmemory.New()
+		require.NoError(t, definitionstore.Propose(t.Context(), store, first, 0, 0))
+		readState := func() wire.DefinitionState {
+			return require.Value(readRoster(t.Context(), store, roster.NewEmpty())).DefinitionState
+		}
+		// A coordinator would retire the previous definition.
+		retirement := time.AfterFunc(4*time.Second, func() { require.NoError(t, definitionstore.Advance(t.Context(), store, readState())) })
+		defer retirement.Stop()
+		require.NoError(t, RestoreDefinition(t.Context(), store, expected, io.Discard))
+		require.Equal(t, readState(), wire.DefinitionState{Active: expected.Key})
+	})
+}
+
+func TestIdleCoordinatorHasTheDefinitionWhenAwaitDefinitionReturns(t *testing.T) {
+	first, proposed := readTwoDefinitions(t)
 	synctest.Test(t, func(t *testing.T) {
 		store := kvmemory.New()
 		require.NoError(t, definitionstore.Propose(t.Context(), store, first, 0, 0))

@@ -23,16 +23,24 @@ func AwaitSites(ctx context.Context, store kv.Client, enrolled []transport.Ident
 	}
 }
 
-// RestoreDefinition returns once expected is the active definition of a restored store, and meanwhile writes the progress
-// to output. It does not wait for a minority of the sites that has not reported, since those count as holding anything.
+// RestoreDefinition returns once expected is the only definition that a restored store allows, so that a coordinator that has not
+// read the switch saves no answer. It meanwhile writes the progress to output. It does not wait for a minority of the sites
+// that has not reported, since those count as holding anything.
 func RestoreDefinition(ctx context.Context, store kv.Client, expected *definitions.Loaded, output io.Writer) (err error) {
 	if err := ProposeDefinition(ctx, store, expected, 0); err != nil {
 		return err
 	}
 	current := roster.NewEmpty()
 	for isAnnounced := false; ; isAnnounced = true {
-		if current, err = readRoster(ctx, store, current); err != nil || current.DefinitionState.Active == expected.Key {
+		if current, err = readRoster(ctx, store, current); err != nil {
 			return err
+		}
+		if state := current.DefinitionState; state.Active == expected.Key {
+			if state.Previous.IsZero() {
+				return nil
+			}
+			time.Sleep(pollInterval) // A coordinator retires the previous definition.
+			continue
 		}
 		if current.DefinitionState.Next != expected.Key {
 			return fmt.Errorf("another change replaced the proposal of definition %s", expected.Key.FormatHex())
