@@ -59,6 +59,8 @@ type Consultation struct {
 	Summary      Summary `json:"summary"`
 	// Build leaves FollowUpLinks to SetFollowUpLinks.
 	client.FollowUpLinks
+	// lacksStep is IsIncomplete for a read, whose repetition adds nothing.
+	lacksStep bool
 }
 
 // Origin is the exact query of a consultation.
@@ -312,6 +314,8 @@ func (b *builder) takeStep(ctx context.Context, step definition.Relaxation) (res
 		subject := "The query with " + strings.Join(step.Changes, ", ")
 		if errors.Is(err, ErrNotAsked) { // as after a refusal at the daily limit, of which the store has no record
 			b.Notes = append(b.Notes, subject+" was not asked, so broader evidence may exist.")
+			// Only a request that broadens saves another level or a step. Any other answer is complete without one.
+			b.lacksStep = !precedesMethod5(b.Exact.Answer) && (b.Exact.OtherLevelID != "" || len(b.stepResults) > 0)
 		}
 		b.recordFailure(subject, err)
 		b.laterSteps = nil

@@ -43,7 +43,7 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 		Profile: exact.Profile.String(), PriorTherapies: strings.Join(exact.Profile.PriorTherapies, ", "), Endpoint: view.Endpoint,
 		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: queryID,
 	}
-	if c.IsIncomplete {
+	if c.IsIncomplete || c.lacksStep {
 		summary.Incomplete = "Incomplete, because a further query has no answer yet."
 	}
 	unmatched := slices.Clone(exact.Profile.Qualifiers)
