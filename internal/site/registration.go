@@ -76,7 +76,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 		request.BoundExcess = s.getBoundExcess(ctx, &registered)
 	}
 	if canServe && !request.HasLeft && request.EvidenceVersion > 0 {
-		request.BoundExcess, request.DroppedExcess = addImportExcess(request.BoundExcess, s.loaded), s.loaded.ComputeDroppedExcess()
+		request.BoundExcess, request.DroppedExcess = addImportExcess(request.BoundExcess, s.loaded), s.loaded.ComputeDroppedExcess(s.loaded.Head.ColumnUsage.RowCount)
 	}
 	// After a restore of the store, every enrolled site is on the roster until it says that it has published nothing.
 	hasPublished := s.settings.Published.Number > 0

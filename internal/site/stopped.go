@@ -112,11 +112,16 @@ func computeStoredExcess(cfg *config.Site, active *definitions.Loaded, registere
 	if err != nil {
 		return 0, 0, err
 	}
+	head, err := store.ReadHead()
+	if err != nil {
+		return 0, 0, err
+	}
+	droppedExcess = version.ComputeDroppedExcess(head.ColumnUsage.RowCount)
 	if !version.CanServe(active.HexDigest) || version.HasOtherNames(active.Definition) { // The site rebuilds it when it starts, so its packets are unknown.
-		return evidence.RoundUpToBound(version.PatientCount()), version.ComputeDroppedExcess(), nil
+		return evidence.RoundUpToBound(version.PatientCount()), droppedExcess, nil
 	}
 	catalogKey, err := pki.ReadCatalogKey(cfg.CredentialsDir)
-	return store.ComputeBoundExcess(&versions.Loaded{Version: version}, registered, catalogKey), version.ComputeDroppedExcess(), err
+	return store.ComputeBoundExcess(&versions.Loaded{Version: version}, registered, catalogKey), droppedExcess, err
 }
 
 // connectForStoreCalls returns streams that carry no requests, to those of the site's coordinators that accept a connection within uploadTimeout.

@@ -68,19 +68,56 @@ func TestSiteRegistersTheRowsThatAnotherDefinitionCouldRead(t *testing.T) {
 	require.Equal(t, [2]int32{registration.DroppedExcess, registration.BoundExcess}, [2]int32{16, 0})
 }
 
-// The preceding release did not store the texts of the rows that it dropped for an unknown drug or diagnosis.
-func TestKnownIssueEarlierImportHidesRowsThatBecomeReadable(t *testing.T) {
-	t.Parallel()
-	n, cases := newTestNetwork(t), formatCases(200)
-	for index := range 10 {
-		cases += fmt.Sprintf("drug-%d,LUAD,IV,1,zorvatinib,PR,\n", index)
-	}
+// importWithoutTexts imports as the preceding release did. hasRowCount is false for a FHIR export.
+func (n *testNetwork) importWithoutTexts(cases string, hasRowCount bool) {
 	require.Value(n.tryImport(cases, versions.ImportOptions{OnExportRead: func(export *importer.Result, _ *definition.Definition) error {
 		export.DependentTerms.Readings = cohort.Readings{}
+		if !hasRowCount {
+			export.ColumnUsage = importer.ColumnUsage{}
+		}
 		return nil
 	}}))
-	n.startSite()
-	require.KnownIssue(t, n.readRegistration().DroppedExcess >= 10, true, false)
+}
+
+func formatDroppedRows(rowCount int, cancerType, therapy string) (rows string) {
+	for index := range rowCount {
+		rows += fmt.Sprintf("dropped-%d,%s,IV,1,%s,PR,\n", index, cancerType, therapy)
+	}
+	return rows
+}
+
+func TestImportWithoutTextsIsMissingOnlyUnderAddedTerms(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		droppedRowCount int
+		hasRowCount     bool
+		expectedExcess  int32
+	}{"no dropped row": {0, true, 0}, "dropped rows": {10, true, 16}, "no row count": {10, false, evidence.UnknownBound}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			n.importWithoutTexts(formatCases(200)+formatDroppedRows(test.droppedRowCount, "LUAD", "zorvatinib"), test.hasRowCount)
+			n.startSite()
+			require.Equal(t, n.readRegistration().DroppedExcess, test.expectedExcess)
+			require.NoError(t, n.withdrawThree(0))
+			n.activateDefinition(&config.Network{})
+			for _, step := range []struct {
+				therapies string
+				excess    int32
+			}{
+				{"platinum\ntaxane\npemetrexed\n", 0}, {"platinum\ntaxane\nzorvatinib\n", test.expectedExcess},
+				{"platinum\nzorvatinib\n", test.expectedExcess}, {"platinum\ntaxane\npemetrexed\n", 0},
+			} {
+				active := n.activateTherapies(step.therapies, "")
+				reply := n.awaitReplyWithRows(n.startRequest(testRequest{profileKey: getGroupKey(0), definition: active.ID}), len(active.Therapies))
+				registration := n.readRegistration()
+				// The site also covers the previous definition, which running queries may use.
+				if (reply.State == evidence.Missing) != (step.excess > 0) || registration.BoundExcess < step.excess || registration.DroppedExcess != test.expectedExcess {
+					t.Errorf("%+v: got the state %v and the excesses %d and %d", step, reply.State, registration.BoundExcess, registration.DroppedExcess)
+				}
+			}
+		})
+	}
 }
 
 func TestStatusNamesUnreadSymbolsUntilNextImport(t *testing.T) {

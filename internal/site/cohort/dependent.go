@@ -20,6 +20,8 @@ type DependentTerms struct {
 	DroppedRegimens []treatment
 	// Readings is for mapping.FindChangedReadings.
 	Readings Readings
+	// Unrecorded is set by the first rebuild of an import without Readings.
+	Unrecorded *UnrecordedImport
 }
 
 // AddUnknownSymbols adds those of symbols that are not listed.
@@ -91,9 +93,13 @@ func (s *Source) FindChangedTerms(definition *definition.Definition) (terms []st
 }
 
 // CountDroppedRows returns an upper bound of the export's patients whom s lacks, and whom an import under another definition could count.
-func (s *Source) CountDroppedRows() int {
+// isKnown is false until the first rebuild of an import without Readings.
+func (s *Source) CountDroppedRows() (rowCount int, isKnown bool) {
+	if unrecorded := s.DependentTerms.Unrecorded; unrecorded != nil {
+		return unrecorded.DroppedRowCount, true
+	}
 	readings := &s.DependentTerms.Readings
-	rowCount := readings.UnrecordedCount
+	rowCount = readings.UnrecordedCount
 	for _, reading := range readings.Items {
 		// A regimen keeps its unknown drugs as names, so the coarse catalog counts its patients.
 		if len(reading.Values) == 0 && (reading.Kind == ReadingTherapy || reading.Kind == ReadingDiagnosis) {
@@ -103,9 +109,6 @@ func (s *Source) CountDroppedRows() int {
 	if len(s.DependentTerms.DroppedRegimens) > 0 {
 		rowCount += s.DefinitionDependentRowCount
 	}
-	// MaxPatientCount sums the stored and the dropped rows. An import of an earlier release has none.
-	if readings.MaxPatientCount > 0 {
-		return min(rowCount, readings.MaxPatientCount-len(s.Courses))
-	}
-	return rowCount
+	// MaxPatientCount sums the stored and the dropped rows.
+	return min(rowCount, max(readings.MaxPatientCount-len(s.Courses), 0)), readings.NamesDigest != ""
 }

@@ -58,6 +58,11 @@ type BuildInput struct {
 	// Rebuild then continues its rows and decisions, which the history of Previous contains, so its packets stay paid.
 	Reverted   *Version
 	Definition *definition.Definition
+	// ImportedRowCount is the number of rows of the last import's export, or 0 if that is unknown.
+	// Only a Rebuild of an import without cohort.Readings uses it and HasNoAddedTerms.
+	ImportedRowCount int
+	// HasNoAddedTerms says that cohort.HasAddedTerms is false for the definition of Previous and Definition.
+	HasNoAddedTerms bool
 	// IsFormat3 selects cohort.BuildAsFormat3.
 	IsFormat3 bool
 	// HasRetirements selects cohort.BuildWithRetirements. The preceding release could not repeat such a rebuild.
@@ -215,6 +220,9 @@ func Rebuild(input BuildInput) (*Version, error) {
 		}
 	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
+	if state.source.DependentTerms.Readings.NamesDigest == "" {
+		state.source.DependentTerms.Unrecorded = updateUnrecordedImport(state.source, &input)
+	}
 	stored.ChangedTerms, stored.ChangedPatientCount = findChangedTerms(state.source, input.Definition)
 	version, err := finishVersion(context.Background(), stored, &input, previousTable, state)
 	if err != nil {
@@ -294,7 +302,7 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if err := stored.resolveTable(input, previousTable, state); err != nil {
 		return nil, err
 	}
-	stored.DroppedRowCount = state.source.CountDroppedRows()
+	stored.DroppedRowCount, stored.HasDroppedRowCount = state.source.CountDroppedRows()
 	personLinks := stored.Links
 	if input.WalksLinks {
 		personLinks, stored.AppliedLinkCount = nil, 0

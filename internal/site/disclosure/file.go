@@ -98,8 +98,9 @@ type storedVersion struct {
 	// ChangedTerms and ChangedPatientCount are the results of findChangedTerms.
 	ChangedTerms        []string
 	ChangedPatientCount int
-	// DroppedRowCount is cohort.Source.CountDroppedRows. It is 0 if a release that did not store it built the version.
-	DroppedRowCount int
+	// DroppedRowCount is cohort.Source.CountDroppedRows. It is unknown, and 0, unless HasDroppedRowCount is set.
+	DroppedRowCount    int
+	HasDroppedRowCount bool
 	// SectionsGeneration is the first generation with sections.
 	SectionsGeneration uint16
 	// ReleasesWithoutPartners holds the sorted hashCourses of the releases that guard.checkPartners has selected.

@@ -40,11 +40,48 @@ func (v *Version) ListUnreadTerms(definition *definition.Definition) (terms Unre
 	return terms, nil
 }
 
+// unrecordedRowsTerm stands in a list of changed terms for the rows that an import without cohort.Readings has dropped.
+const unrecordedRowsTerm = "any dropped rows"
+
+// countUnstoredRows returns cohort.UnrecordedImport.DroppedRowCount for BuildInput.ImportedRowCount. Each row gives at most one course.
+func (v *Version) countUnstoredRows(importedRowCount int) int {
+	if importedRowCount < max(v.courseCount, 1) {
+		return evidence.UnknownBound
+	}
+	return importedRowCount - v.courseCount
+}
+
+// updateUnrecordedImport returns the cohort.DependentTerms.Unrecorded of source after the rebuild of input.
+func updateUnrecordedImport(source *cohort.Source, input *BuildInput) *cohort.UnrecordedImport {
+	previous := input.Previous
+	updated := cohort.UnrecordedImport{
+		DroppedRowCount: previous.countUnstoredRows(input.ImportedRowCount), CoveredDigests: []string{source.DefinitionDigest, previous.DefinitionDigest()},
+	}
+	if stored := source.DependentTerms.Unrecorded; stored != nil {
+		updated = *stored
+	}
+	if digest := input.Definition.Digest(); input.HasNoAddedTerms && slices.Contains(updated.CoveredDigests, previous.DefinitionDigest()) && !slices.Contains(updated.CoveredDigests, digest) {
+		updated.CoveredDigests = append(slices.Clip(updated.CoveredDigests), digest)
+	}
+	if updated.IsCovered(input.Definition) {
+		updated.NamesDigest = input.Definition.Vocabulary.GetNamesDigest()
+	}
+	return &updated
+}
+
 // findChangedTerms returns, sorted, the terms by which an import under next would give other courses
 // than those of source, and an upper bound of the number of patients whom that concerns.
 func findChangedTerms(source *cohort.Source, next *definition.Definition) (terms []string, patientCount int) {
 	terms, patientCount = source.FindChangedTerms(next)
-	if readings := source.DependentTerms.Readings; source.DefinitionDigest != next.Digest() || readings.NamesDigest != next.Vocabulary.GetNamesDigest() {
+	readings := source.DependentTerms.Readings
+	isCovered := source.DefinitionDigest == next.Digest() && readings.NamesDigest == next.Vocabulary.GetNamesDigest()
+	if unrecorded := source.DependentTerms.Unrecorded; unrecorded != nil {
+		readings, isCovered = source.InferReadings(next), unrecorded.IsCovered(next)
+		if !isCovered && unrecorded.DroppedRowCount > 0 {
+			terms, patientCount = append(terms, unrecordedRowsTerm), patientCount+unrecorded.DroppedRowCount
+		}
+	}
+	if !isCovered {
 		changed, count := mapping.FindChangedReadings(readings, next)
 		terms, patientCount = append(terms, changed...), patientCount+count
 	}
@@ -71,14 +108,22 @@ func (v *Version) ComputeImportExcess() int32 {
 }
 
 // ComputeDroppedExcess is ComputeImportExcess for any definition that the site has not seen. It is 0 without dropped rows.
-func (v *Version) ComputeDroppedExcess() int32 {
-	if v.stored.DroppedRowCount == 0 {
+// importedRowCount is that of BuildInput.
+func (v *Version) ComputeDroppedExcess(importedRowCount int) int32 {
+	rowCount := v.stored.DroppedRowCount
+	if !v.stored.HasDroppedRowCount {
+		rowCount = v.countUnstoredRows(importedRowCount)
+	}
+	if rowCount == 0 {
 		return 0
 	}
-	return v.roundUpExcess(v.stored.DroppedRowCount)
+	return v.roundUpExcess(rowCount)
 }
 
 func (v *Version) roundUpExcess(patientCount int) int32 {
+	if patientCount >= evidence.UnknownBound {
+		return evidence.UnknownBound
+	}
 	// The catalog omits the counts below the floor.
 	margin := v.stored.Policy.Floor - 1
 	if v.noise != nil {

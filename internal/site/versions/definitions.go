@@ -8,6 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 )
@@ -51,11 +52,21 @@ func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Se
 	if err != nil || loaded.Paired != nil || builder.canServe(loaded, current.ComputeRules(v.cfg)) && !hasOtherNames {
 		return loaded, err
 	}
-	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)
+	rebuilt, err := builder.rebuildVersion(ctx, loaded, current, findCoveringDigest(loaded, set, required))
 	if err != nil {
 		return loaded, err
 	}
 	return v.updatePair(rebuilt, current, set)
+}
+
+// findCoveringDigest returns the rebuildInput.CoveringDigest of a rebuild of loaded under next. It is empty if set lacks the definition of loaded.
+func findCoveringDigest(loaded *Loaded, set *definitions.Set, next *definitions.Loaded) string {
+	for _, earlier := range [...]*definitions.Loaded{set.Active, set.Other} {
+		if earlier != nil && earlier.HexDigest == loaded.DefinitionDigest() && !cohort.HasAddedTerms(earlier.Definition, next.Definition) {
+			return earlier.HexDigest
+		}
+	}
+	return ""
 }
 
 // NeedsSections reports whether a rebuild would let the version send the sections of a packet.
@@ -63,7 +74,7 @@ func (l *Loaded) NeedsSections() bool { return !l.HasSections() }
 
 // AddSections returns a successor of loaded with sections, which sends the same totals under the active definition.
 func (v *Store) AddSections(ctx context.Context, loaded *Loaded, current *control.Settings, active *definitions.Loaded) (*Loaded, error) {
-	rebuilt, err := v.WithDefinition(active).rebuildVersion(ctx, loaded, current)
+	rebuilt, err := v.WithDefinition(active).rebuildVersion(ctx, loaded, current, "")
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func TestRebuildAfterMergesIsRepeatedByTheGuardOfItsRelease(t *testing.T) {
 		repeated := require.Value(store.commitRebuild(parent, nil, Rebuild{Name: name, Rules: parent.Head.Rules, Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}, nil))
 		require.Equal(t, repeated.Head.RebuildLog.Rebuilds[0].ComparesPersons, comparesPersons)
 		require.Equal(t, countPatients(repeated) == earlierCount, !comparesPersons)
-		if next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}})); countPatients(next) == earlierCount {
+		if next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}}, "")); countPatients(next) == earlierCount {
 			t.Errorf("ComparesPersons %t: the next rebuild has a packet that is one person from a retired release", comparesPersons)
 		}
 	}

@@ -8,12 +8,15 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/ingest/importer"
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -50,9 +53,19 @@ func formatBundle(diagnosis, drug, testName string) string {
 }
 
 func importExport(t *testing.T, networkDefinition *definition.Definition, export, mappingText string) (*Store, *Loaded) {
+	return importExportWithOptions(t, networkDefinition, export, mappingText, ImportOptions{})
+}
+
+// optionsWithoutTexts gives an import as the preceding release made it.
+var optionsWithoutTexts = ImportOptions{OnExportRead: func(export *importer.Result, _ *definition.Definition) error {
+	export.DependentTerms.Readings = cohort.Readings{}
+	return nil
+}}
+
+func importExportWithOptions(t *testing.T, networkDefinition *definition.Definition, export, mappingText string, options ImportOptions) (*Store, *Loaded) {
 	directory := t.TempDir()
 	cfg := &config.Site{Node: config.Node{DataDir: directory}, SecretFile: filepath.Join(directory, "secret")}
-	options := ImportOptions{Path: filepath.Join(directory, "cases.csv")}
+	options.Path = filepath.Join(directory, "cases.csv")
 	options.Reader.MappingFile = filepath.Join(directory, "mapping.toml")
 	if strings.HasPrefix(export, "{") {
 		options.Path = filepath.Join(directory, "bundle.json")
@@ -125,4 +138,51 @@ func TestRebuildHasChangedTermsExactlyIfAnImportDiffers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// rebuildWithoutTexts imports export without its texts, and rebuilds it under later.
+func rebuildWithoutTexts(t *testing.T, export string, later *definition.Definition) *disclosure.Version {
+	store, parent := importExportWithOptions(t, newLungDefinition("", "", ""), export, "", optionsWithoutTexts)
+	input := store.newBuildInput(&parent.Head, parent.Version, parent.Head.Rules, nil)
+	input.Definition, input.HasNoAddedTerms = later, !cohort.HasAddedTerms(store.definition, later)
+	return require.Value(disclosure.Rebuild(input))
+}
+
+func TestRebuildWithoutTextsBoundsThePatientsOfAddedTerms(t *testing.T) {
+	newDrug, newType := newLungDefinition("tolveranib", "", ""), newLungDefinition("", `,"LUSC":{"name":"Lung Squamous Cell Carcinoma"}`, "")
+	for name, test := range map[string]struct {
+		later          *definition.Definition
+		export         string
+		expectedExcess int32
+	}{
+		"therapy":                  {newDrug, formatCaseFile("LUAD,tolveranib,,"), 16},
+		"regimen with dose":        {newDrug, formatCaseFile("LUAD,,tolveranib 600 mg,"), 16},
+		"own class":                {newLungDefinition("car_t", "", ""), formatCaseFile("LUAD,,CAR-T,"), 16},
+		"cancer code":              {newType, formatCaseFile("LUSC,taxane,,"), 16},
+		"FHIR drug":                {newDrug, formatBundle("", "tolveranib 100 mg tablet", ""), evidence.UnknownBound},
+		"bare regimen":             {newDrug, formatCaseFile("LUAD,,tolveranib,"), 0},
+		"another drug":             {newDrug, formatCaseFile("LUAD,,examplinib 600 mg,"), 0},
+		"FHIR and dictionary drug": {newLungDefinition("pemetrexed", "", ""), formatBundle("", "tolveranib 100 mg tablet", ""), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, rebuildWithoutTexts(t, test.export, test.later).ComputeImportExcess(), test.expectedExcess)
+		})
+	}
+}
+
+// Two exports leave equal courses and drop no row, but an import under the later definition counts only one of them for BRAF.
+func TestFaultModelImportWithoutTextsHidesAnUnreadFinding(t *testing.T) {
+	later := newLungDefinition("", "", "BRAF,ZQX1")
+	var storedCourses, importedCounts []string
+	for _, symbol := range []string{"Zqx1", "Zqx2"} {
+		export := formatCaseFile("LUAD,taxane,,EML4-" + symbol + " fusion")
+		rebuilt, description := rebuildWithoutTexts(t, export, later), ""
+		require.Equal(t, rebuilt.ComputeImportExcess(), 0)
+		for _, courses := range require.Value(rebuilt.ListPatients(later)) {
+			description += fmt.Sprintln(courses)
+		}
+		_, imported := importExport(t, later, export, "")
+		storedCourses, importedCounts = append(storedCourses, description), append(importedCounts, describeCounts(imported.Version))
+	}
+	require.Equal(t, [2]bool{storedCourses[0] == storedCourses[1], importedCounts[0] == importedCounts[1]}, [2]bool{true, false})
 }

@@ -39,6 +39,8 @@ func (v *Store) readDefinitionFiles() []byte {
 type rebuildInput struct {
 	Rebuild      Rebuild
 	EncodedFiles []byte
+	// CoveringDigest names a definition to which the rebuild's one adds no terms, or is empty. See disclosure.BuildInput.HasNoAddedTerms.
+	CoveringDigest string
 }
 
 var (
@@ -58,10 +60,10 @@ func newRebuildTask(name string, build func(*Store, Head, rebuildInput) (*staged
 }
 
 // rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
-func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
+func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings, coveringDigest string) (*Loaded, error) {
 	rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: current.Withdrawn, FileFormat: disclosure.FileFormat}
 	rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
-	head, err := v.replaceNewest(ctx, rebuildTask, rebuildInput{rebuild, v.readDefinitionFiles()})
+	head, err := v.replaceNewest(ctx, rebuildTask, rebuildInput{rebuild, v.readDefinitionFiles(), coveringDigest})
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +99,8 @@ func (v *Store) applySettings(head Head, input rebuildInput) (*stagedVersion, er
 	} else if reverted != nil {
 		rebuild.RevertedNumber = reverted.Number()
 	}
-	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
+	input.Rebuild = rebuild
+	return v.applyRebuild(previous, reverted, input)
 }
 
 // findRevertedVersion returns the disclosure.BuildInput.Reverted of a successor of head under rules, or nil. Without a lost one, the rebuild only charges more.
@@ -148,13 +151,14 @@ func (v *Store) replaceNewest(ctx context.Context, task Task[rebuildInput, *stag
 	return v.commitStaged(staged)
 }
 
-// applyRebuild stages the successor of previous. If rebuild has a name, the result must have the same one.
-func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*stagedVersion, error) {
+// applyRebuild stages the successor of previous. If request.Rebuild has a name, the result must have the same one.
+func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, request rebuildInput) (*stagedVersion, error) {
 	previous.DropTallies()
-	head := previous.Head
+	head, rebuild := previous.Head, &request.Rebuild
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)
 	input.Reverted, input.IsFormat3, input.HasRetirements = reverted, rebuild.FileFormat == 0, rebuild.HasRetirements
 	input.OmitsSections, input.WalksLinks = rebuild.FileFormat <= disclosure.FileFormatWithoutSections, !rebuild.ComparesPersons
+	input.HasNoAddedTerms = request.CoveringDigest == previous.DefinitionDigest()
 	version, err := disclosure.Rebuild(input)
 	if err != nil {
 		return nil, err
@@ -170,13 +174,13 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 		default:
 			return nil, ErrNotReproducible
 		}
-		return v.applyRebuild(previous, reverted, rebuild, encodedFiles)
+		return v.applyRebuild(previous, reverted, request)
 	}
 	head.PairedNumber = 0
 	if head.Rules == rebuild.Rules {
 		head.PairedNumber = previous.Number()
 	}
-	head.addRebuild(rebuild, encodedFiles)
+	head.addRebuild(*rebuild, request.EncodedFiles)
 	return v.stageVersion(version, stagedVersion{Head: head, Name: name, Rules: rebuild.Rules})
 }
 
@@ -199,7 +203,7 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 	if err != nil {
 		return nil, err
 	}
-	head, err := v.WithDefinition(resolved.Active).replaceNewest(ctx, repeatTask, rebuildInput{rebuild, encodedFiles})
+	head, err := v.WithDefinition(resolved.Active).replaceNewest(ctx, repeatTask, rebuildInput{rebuild, encodedFiles, findCoveringDigest(loaded, set, resolved.Active)})
 	if err != nil {
 		return nil, err
 	}
@@ -224,7 +228,7 @@ func (v *Store) applyLoggedRebuild(head Head, input rebuildInput) (_ *stagedVers
 			return nil, cmp.Or(err, ErrNotReproducible)
 		}
 	}
-	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
+	return v.applyRebuild(previous, reverted, input)
 }
 
 // openParent returns version number with the head that it had, if only rebuilds follow it in head.

@@ -51,7 +51,7 @@ func TestRebuildIsRepeatedByTheRulesOfItsRelease(t *testing.T) {
 	published := require.Value(disclosure.Rebuild(input))
 	logged := Rebuild{Name: control.VersionName{Number: 2, ID: [16]byte(published.ComputeReleasesDigest(parent.Head.GetName().ID))}, Rules: parent.Head.Rules}
 	repeated := require.Value(store.commitRebuild(parent, nil, logged, nil))
-	next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}}))
+	next := require.Value(store.rebuildVersion(t.Context(), repeated, &control.Settings{Withdrawn: []uint64{1}}, ""))
 	if isInRepeated, isInNext := hasPacket(repeated.Version, "KIT:exon11"), hasPacket(next.Version, "KIT:exon11"); isInRepeated || !isInNext {
 		t.Errorf("the deletion is in exon 11: %t in the repeated rebuild and %t in the next, expected false and true", isInRepeated, isInNext)
 	}
@@ -209,7 +209,7 @@ func TestParentOpensAcrossPagesOfTheLog(t *testing.T) {
 
 // commitRebuild commits and opens the result of applyRebuild.
 func (v *Store) commitRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*Loaded, error) {
-	staged, err := v.applyRebuild(previous, reverted, rebuild, encodedFiles)
+	staged, err := v.applyRebuild(previous, reverted, rebuildInput{Rebuild: rebuild, EncodedFiles: encodedFiles})
 	if err != nil {
 		return nil, err
 	}

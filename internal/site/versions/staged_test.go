@@ -14,7 +14,7 @@ import (
 
 func TestAbandonedRebuildTakesNoLockAndChangesNoVersion(t *testing.T) {
 	store, parent := importPatients(t, definition.DefaultDefinition(), "taxane,PR,")
-	rebuilt := require.Value(store.rebuildVersion(t.Context(), parent, &control.Settings{Withdrawn: []uint64{1}}))
+	rebuilt := require.Value(store.rebuildVersion(t.Context(), parent, &control.Settings{Withdrawn: []uint64{1}}, ""))
 	lock := require.Value(LockImports(t.Context(), store.cfg))
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel() // A task that waits for the lock then fails at once.
@@ -25,6 +25,6 @@ func TestAbandonedRebuildTakesNoLockAndChangesNoVersion(t *testing.T) {
 	head := require.Value(store.ReadHead())
 	require.Equal(t, head.GetName(), rebuilt.Head.GetName())
 
-	require.Value(store.rebuildVersion(t.Context(), rebuilt, &control.Settings{Withdrawn: []uint64{1, 2}}))
+	require.Value(store.rebuildVersion(t.Context(), rebuilt, &control.Settings{Withdrawn: []uint64{1, 2}}, ""))
 	require.Equal(t, len(require.Value(os.ReadDir(filepath.Dir(store.getPath(0))))), 3)
 }

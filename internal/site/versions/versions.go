@@ -200,7 +200,7 @@ func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, rules co
 	return disclosure.BuildInput{
 		Number: head.getNextNumber(), Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: withdrawn,
 		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, OpenEarlier: v.openUnlessLost,
-		ScratchDirectory: filepath.Dir(v.getPath(0)),
+		ScratchDirectory: filepath.Dir(v.getPath(0)), ImportedRowCount: head.ColumnUsage.RowCount,
 	}
 }
 
