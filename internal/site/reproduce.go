@@ -69,6 +69,9 @@ func (s *site) reproducePublished(ctx context.Context) error {
 		return nil
 	}
 	log, err := s.loadRebuildLog(ctx)
+	if err == nil {
+		log, err = s.versions.SelectRebuildLog(log, s.settings.Published)
+	}
 	for err == nil && !s.loaded.Head.IsDescendantOf(s.settings.Published) {
 		var reproduced *versions.Loaded
 		if reproduced, err = s.versions.RepeatRebuild(ctx, s.loaded, &log, s.definitions.Load(), s.streams.newDefinitionReader(ctx)); err == nil {

@@ -228,3 +228,23 @@ func TestBackupKeepsAFileUnderAnotherSecret(t *testing.T) {
 	require.Value(archive.RotateBackups(t.Context(), n.cfg, directory, 1, nil))
 	require.Equal(t, require.Value(os.ReadDir(directory))[0].Name(), filepath.Base(path))
 }
+
+func TestRestoreInPlaceRepeatsTheRebuildsThatTheStoreLost(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	require.NoError(t, n.withdrawThree(0))
+	backupPath, restoreStore := n.writeBackup(), n.copyStore()
+	require.NoError(t, n.withdrawThree(3))
+	s.stop()
+	restoreStore()
+	for range 2 { // The second restore replaces a head without the last rebuild.
+		require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	}
+	s = n.launchSite(n.cfg, nil)
+	s.waitForProblem("Repeat the imports, withdrawals")
+	n.sendCommand(control.Command{Mode: control.ModeEnabled, BudgetLimit: new(uint64(100))})
+	s.waitUntilReady()
+	n.expectPatientCount(getGroupKey(0), 14)
+}

@@ -86,7 +86,7 @@ func restoreArchive(ctx context.Context, cfg *config.Site, archive fs.FS, path s
 	if err := durable.CreateMarker(filepath.Join(cfg.DataDir, datadir.RestoredFileName)); err != nil {
 		return report, err
 	}
-	if report.ReplacedDirectory, err = os.MkdirTemp(cfg.DataDir, "replaced-"); err != nil {
+	if report.ReplacedDirectory, err = os.MkdirTemp(cfg.DataDir, datadir.ReplacedDirectoryPrefix); err != nil {
 		return report, err
 	}
 	if err := moveEntries(slices.Backward(backupEntries[1:]), cfg.DataDir, report.ReplacedDirectory); err != nil {

@@ -34,6 +34,8 @@ const (
 	RefreshStatusURLFileName = "refresh-status-url"
 	// RefreshExportDirectoryName holds a downloaded export during its import.
 	RefreshExportDirectoryName = "refresh-export"
+	// ReplacedDirectoryPrefix starts the name of each directory to which `site restore` has moved the previous entries.
+	ReplacedDirectoryPrefix = "replaced-"
 	// RestoredFileName is an empty file that exists from `site restore` until the site has compared the disk with the store.
 	RestoredFileName = "restored"
 	// RegisteredFileName holds the number of an evidence version that the site has registered, and served unless it was paused.
