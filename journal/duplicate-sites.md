@@ -39,6 +39,22 @@ A sketch of 200,000 patients takes 0.4 s on one core.
 
 [bug-duplicate-sketch.md](bugs/bug-duplicate-sketch.md) adds an extension for common records, and [bug-duplicate-hides-holder.md](bugs/bug-duplicate-hides-holder.md) says which site counts.
 
+## Copies under different releases
+
+A release can read the drugs, lines or responses of an export differently, and both sketches cover those. The attempt was a third sketch of only each patient's cancer type, stage and findings, in a temporary test on synthetic sites of at least 1,000 patients.
+
+| pairs | should be marked | marked by the full sketch | marked by the third |
+|---|---|---|---|
+| 16 copies whose lines are all one higher, with and without findings, and with 0 or 5% of the patients dropped | all | 0 | 16 |
+| 120 pairs of independent sites | none | 0 | 0 |
+| 57 independent registries of one cancer type without findings | none | 0 | 0 |
+| 22 pairs in which one hospital gave each patient's first course, and the other the later ones | none | 0 | **22** |
+
+I had expected the coarse registries to fail. The last row does, and it is how the manual tells hospitals to export shared patients. A false mark lasts, and hides a hospital's courses at full coverage, whereas the double count ends with the second import.
+
+No sketch separates the first row from the last. Courses of the same patients with line 1 at one site and line 2 at the other are a valid input of either kind, and sites share no id or date.
+Comparing only sites whose imports are of different releases would confine the false marks to the upgrade, but trades one wrong answer for another there. `TestFaultModelSameExportWithOtherLinesIsNoDuplicate` has that pair.
+
 ## Limits
 
 - A site that holds a small part of another's warehouse is not found.

@@ -65,5 +65,5 @@ and `ServiceOfTheFirstReleaseCanReadItsPacketsAsAnAuditor` is `KnownIssueFirstRe
 | Total silence: a site or region without processor time | **none in the journal.** The proof is in the fault model only |
 | Total silence: an uplink that one round fills | **none in the journal,** which [only observes it](site-backlog.md). The same proof holds only if no byte of the replies arrives |
 | Total silence: a region without a store majority | **none.** Its coordinators are heard, so the proof does not apply. The limit is older than its new heading |
-| An import without recorded texts | **none.** [The options](export-readings.md) reject an import after every change, but not for those versions alone. Nothing covers an unmarked FHIR Condition or a cBioPortal heading |
-| Two copies of an export, imported under different releases | **none.** [The fix](bugs/bug-duplicates-count-twice-after-import.md) only states it as a cost |
+| An import without recorded texts | [a partial fix, and a proof for the rest](bugs/bug-earlier-import-hides-dropped-rows.md#what-no-site-can-detect) |
+| Two copies of an export, imported under different releases | [a measured attempt and a proof](duplicate-sites.md#copies-under-different-releases) |

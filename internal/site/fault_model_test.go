@@ -2,6 +2,7 @@ package site
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -25,6 +27,22 @@ func TestFaultModelBackupFromBeforeTheLastImportDoesNotServe(t *testing.T) {
 	n.launchSite(n.cfg, nil).getBudget()
 	status, _ := control.SendCommand(t.Context(), n.cfg, control.Command{})
 	require.Equal(t, status.Problem == "", false)
+}
+
+// The store does not hold which packets the lost import kept in the guard's history, so the site cannot repeat it.
+func TestKnownIssueRepeatedImportDoesNotRecoverTheHistory(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	backup := n.writeBackup()
+	n.importCases(formatCases(40, 5))
+	s.stop()
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backup))
+	n.launchSite(n.cfg, nil).waitForProblem("was not built on it")
+	_, err := n.tryImport(formatCases(40, 5), versions.ImportOptions{})
+	require.KnownIssue(t, [2]bool{err == nil, errors.Is(err, versions.ErrHistoryLost)}, [2]bool{true, false}, [2]bool{false, true})
 }
 
 // The token opens the profile's entry in the keyed catalog, which is its packet's rounded patient count.
