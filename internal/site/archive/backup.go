@@ -101,6 +101,10 @@ func writeEncryptedArchive(ctx context.Context, cfg *config.Site, output io.Writ
 // audit frames, the audit segments, and then, in lexical order, the ledger.
 func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error {
 	archive := zip.NewWriter(output)
+	// The site removes the pause marker only after the settings have the pause.
+	if err := addToArchive(archive, cfg.DataDir, datadir.PauseFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := addSettings(archive, cfg); err != nil {
 		return err
 	}
@@ -117,7 +121,7 @@ func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error
 		if name != "." && !slices.Contains(backupEntries, topName) {
 			return nil
 		}
-		if err != nil || entry.IsDir() || name == stagingName || name == datadir.SettingsFileName || versions.IsTemporaryFile(entry.Name()) {
+		if err != nil || entry.IsDir() || slices.Contains([]string{datadir.PauseFileName, datadir.SettingsFileName, stagingName}, name) || versions.IsTemporaryFile(entry.Name()) {
 			return err
 		}
 		return errors.Join(addToArchive(archive, cfg.DataDir, name), ctx.Err())

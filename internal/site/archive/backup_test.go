@@ -114,3 +114,15 @@ func TestBackupOfRunningSiteHasReadableAuditLog(t *testing.T) {
 		}))
 	}
 }
+
+func TestBackupKeepsAPauseWhoseMarkerIsRemovedDuringTheCopy(t *testing.T) {
+	cfg := &config.Site{}
+	cfg.DataDir = t.TempDir()
+	markerPath, incompressible := filepath.Join(cfg.DataDir, datadir.PauseFileName), make([]byte, 256<<10)
+	require.Value(rand.NewChaCha8([32]byte{}).Read(incompressible))
+	require.NoError(t, os.WriteFile(filepath.Join(cfg.DataDir, datadir.CheckpointFileName), incompressible, 0o600))
+	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+	var content bytes.Buffer
+	require.NoError(t, writeArchive(t.Context(), cfg, hookWriter{&content, func() { require.NoError(t, os.RemoveAll(markerPath)) }}))
+	require.Value(require.Value(zip.NewReader(bytes.NewReader(content.Bytes()), int64(content.Len()))).Open(datadir.PauseFileName))
+}
