@@ -17,7 +17,8 @@
 
 - **Cost.** The bound includes invalid rows, further rows of a dated course, and patients who were withdrawn before the upgrade, so such a site can need an import needlessly.
   A FHIR import has no row count. Every query escalates while such a site has an added term and has not imported, or is offline or paused across any change. The upgrade steps ask for that import.
-  The evidence file has two more fields, which the previous release ignores.
+  The evidence file and the rebuild log have further fields, which the previous release ignores.
+- **Wrong guesses,** which the stored fixtures showed. The migration from format 2 changes the digest of an unchanged definition. And a restored site lacks the earlier definitions, so the log must say that a rebuild added no term.
 - **Tests.** `TestImportWithoutTextsIsMissingOnlyUnderAddedTerms`, `TestRebuildWithoutTextsBoundsThePatientsOfAddedTerms`.
 
 ## Still open

@@ -60,7 +60,9 @@ func updateUnrecordedImport(source *cohort.Source, input *BuildInput) *cohort.Un
 	if stored := source.DependentTerms.Unrecorded; stored != nil {
 		updated = *stored
 	}
-	if digest := input.Definition.Digest(); input.HasNoAddedTerms && slices.Contains(updated.CoveredDigests, previous.DefinitionDigest()) && !slices.Contains(updated.CoveredDigests, digest) {
+	// Format 2 has another digest for the same definition.
+	isCovered := previous.stored.isFormat2() || input.HasNoAddedTerms && slices.Contains(updated.CoveredDigests, previous.DefinitionDigest())
+	if digest := input.Definition.Digest(); isCovered && !slices.Contains(updated.CoveredDigests, digest) {
 		updated.CoveredDigests = append(slices.Clip(updated.CoveredDigests), digest)
 	}
 	if updated.IsCovered(input.Definition) {

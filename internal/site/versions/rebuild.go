@@ -39,7 +39,7 @@ func (v *Store) readDefinitionFiles() []byte {
 type rebuildInput struct {
 	Rebuild      Rebuild
 	EncodedFiles []byte
-	// CoveringDigest names a definition to which the rebuild's one adds no terms, or is empty. See disclosure.BuildInput.HasNoAddedTerms.
+	// CoveringDigest names a definition to which that of the rebuild adds no terms, or is empty. rebuildTask sets Rebuild.HasNoAddedTerms from it.
 	CoveringDigest string
 }
 
@@ -93,14 +93,14 @@ func (v *Store) applySettings(head Head, input rebuildInput) (*stagedVersion, er
 		_, isExcluded := slices.BinarySearch(previous.ListWithdrawn(), pseudonym)
 		return isExcluded
 	})
+	rebuild.HasNoAddedTerms = input.CoveringDigest == previous.DefinitionDigest()
 	reverted, err := v.findRevertedVersion(&previous.Head, rebuild.Rules)
 	if err != nil {
 		return nil, err
 	} else if reverted != nil {
 		rebuild.RevertedNumber = reverted.Number()
 	}
-	input.Rebuild = rebuild
-	return v.applyRebuild(previous, reverted, input)
+	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
 }
 
 // findRevertedVersion returns the disclosure.BuildInput.Reverted of a successor of head under rules, or nil. Without a lost one, the rebuild only charges more.
@@ -151,14 +151,13 @@ func (v *Store) replaceNewest(ctx context.Context, task Task[rebuildInput, *stag
 	return v.commitStaged(staged)
 }
 
-// applyRebuild stages the successor of previous. If request.Rebuild has a name, the result must have the same one.
-func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, request rebuildInput) (*stagedVersion, error) {
+// applyRebuild stages the successor of previous. If rebuild has a name, the result must have the same one.
+func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*stagedVersion, error) {
 	previous.DropTallies()
-	head, rebuild := previous.Head, &request.Rebuild
+	head := previous.Head
 	input := v.newBuildInput(&head, previous.Version, rebuild.Rules, rebuild.Withdrawn)
 	input.Reverted, input.IsFormat3, input.HasRetirements = reverted, rebuild.FileFormat == 0, rebuild.HasRetirements
-	input.OmitsSections, input.WalksLinks = rebuild.FileFormat <= disclosure.FileFormatWithoutSections, !rebuild.ComparesPersons
-	input.HasNoAddedTerms = request.CoveringDigest == previous.DefinitionDigest()
+	input.OmitsSections, input.WalksLinks, input.HasNoAddedTerms = rebuild.FileFormat <= disclosure.FileFormatWithoutSections, !rebuild.ComparesPersons, rebuild.HasNoAddedTerms
 	version, err := disclosure.Rebuild(input)
 	if err != nil {
 		return nil, err
@@ -174,13 +173,13 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, req
 		default:
 			return nil, ErrNotReproducible
 		}
-		return v.applyRebuild(previous, reverted, request)
+		return v.applyRebuild(previous, reverted, rebuild, encodedFiles)
 	}
 	head.PairedNumber = 0
 	if head.Rules == rebuild.Rules {
 		head.PairedNumber = previous.Number()
 	}
-	head.addRebuild(*rebuild, request.EncodedFiles)
+	head.addRebuild(rebuild, encodedFiles)
 	return v.stageVersion(version, stagedVersion{Head: head, Name: name, Rules: rebuild.Rules})
 }
 
@@ -203,7 +202,7 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 	if err != nil {
 		return nil, err
 	}
-	head, err := v.WithDefinition(resolved.Active).replaceNewest(ctx, repeatTask, rebuildInput{rebuild, encodedFiles, findCoveringDigest(loaded, set, resolved.Active)})
+	head, err := v.WithDefinition(resolved.Active).replaceNewest(ctx, repeatTask, rebuildInput{Rebuild: rebuild, EncodedFiles: encodedFiles})
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +227,7 @@ func (v *Store) applyLoggedRebuild(head Head, input rebuildInput) (_ *stagedVers
 			return nil, cmp.Or(err, ErrNotReproducible)
 		}
 	}
-	return v.applyRebuild(previous, reverted, input)
+	return v.applyRebuild(previous, reverted, rebuild, input.EncodedFiles)
 }
 
 // openParent returns version number with the head that it had, if only rebuilds follow it in head.

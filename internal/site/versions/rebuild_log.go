@@ -43,6 +43,8 @@ type Rebuild struct {
 	// ComparesPersons is the opposite of disclosure.BuildInput.WalksLinks. The preceding release left it false,
 	// and after a downgrade also drops it from the earlier entries.
 	ComparesPersons bool `cbor:",omitempty"`
+	// HasNoAddedTerms is that of disclosure.BuildInput.
+	HasNoAddedTerms bool `cbor:",omitempty"`
 }
 
 // formatChunkKey names chunk index of a definition's files.

@@ -209,7 +209,7 @@ func TestParentOpensAcrossPagesOfTheLog(t *testing.T) {
 
 // commitRebuild commits and opens the result of applyRebuild.
 func (v *Store) commitRebuild(previous *Loaded, reverted *disclosure.Version, rebuild Rebuild, encodedFiles []byte) (*Loaded, error) {
-	staged, err := v.applyRebuild(previous, reverted, rebuildInput{Rebuild: rebuild, EncodedFiles: encodedFiles})
+	staged, err := v.applyRebuild(previous, reverted, rebuild, encodedFiles)
 	if err != nil {
 		return nil, err
 	}
