@@ -45,6 +45,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [What pooled answers reveal](pooled-inference.md) | current |
 | [An offset that follows the evidence, and noise in the selection](offset-by-evidence.md) | current |
 | [Offsets in the leading set and the status](offset-in-the-selection.md) | current |
+| [A limit of the profiles that a missing site holds](profile-limit-for-missing-sites.md) | current |
 | [Budget ledger](budget-ledger.md) | current |
 | [Which packets a query needs](withheld-packets.md) | current |
 | [A site near its limit](near-limit.md) | current |

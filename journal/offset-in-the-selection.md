@@ -103,4 +103,4 @@ Seed and method changed together, so the table does not show what the change gai
 | isolated across one outage, % | 17.3 | 8.0 | 4.7 | 2.7 | 2.0 |
 
 It was not built. A consultation asks several profiles, so 20 a day would refuse an ordinary board, and a limit on small rows alone refuses the rare cases for which the network exists.
-An observer who picks its profiles better than by size, or has several accounts, would also get more. The next design to try is a limit that holds only while a site is missing, and only for answers with small rows.
+An observer who picks its profiles better than by size, or has several accounts, would also get more. A limit that holds only while a site is missing, and only for small answers, [failed too](profile-limit-for-missing-sites.md).
