@@ -106,6 +106,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [An entry tier](entry-tier.md) | current |
 | [2,000 sites on separate machines](growth-on-separate-machines.md) | current |
 | [The field layout at network version 4](field-layout.md) | current |
+| [The field layout at network version 5](field-layout-version-5.md) | current |
+| [Measurements that only earlier builds have](earlier-measurements.md) | not repeated |
 | [One failure detector](failure-detector.md) | current |
 | [Why queries wait while a region is down](outage-waits.md) | current |
 | [A running site that the store keeps from attaching](slow-attach.md) | current |
@@ -192,6 +194,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | decision | status |
 |---|---|
 | [Network version 4: one format revision](network-version-4.md) | current |
+| [Where the manual weakened or contradicted a promise](contradictions-in-the-manual.md) | current |
 | [What remains for old releases](minimum-network-version.md) | current |
 | [Overlapping releases and live settings](rolling-upgrades.md) | current |
 | [Upgrading a network that has forwarders](upgrade-with-forwarders.md) | obsolete: a rolling upgrade starts from network version 4 |

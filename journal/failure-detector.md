@@ -141,7 +141,7 @@ While a region is missing, the coverage is near its limit, so probably more quer
 
 ## At the peak
 
-[Performance](../docs/performance.md#failures-at-the-peak) has the figures, now with the full cohorts. The slow queries spend their time in the phase `wait`, and a run without the independent pauses had a p99 of 234 ms while a region was down.
+[A table](earlier-measurements.md#failures-at-the-peak) has the figures, now with the full cohorts. The slow queries spend their time in the phase `wait`, and a run without the independent pauses had a p99 of 234 ms while a region was down.
 That confirms the guess above. [Why queries wait while a region is down](outage-waits.md) has the causes and the options.
 
 Pausing a third of the sites showed a feedback loop. Every query waits and is hedged, which in the simulation triples the messages and doubles the CPU time. The 16 cores saturated, entries refused queries,

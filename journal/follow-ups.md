@@ -38,7 +38,7 @@ Listing every further answer in Recent was wrong: a board list with two paused s
 
 ## The rate
 
-`TestFollowUpsCompleteOnce` with 10,000 follow-ups, 100 sites, 200 live queries/s and a kill every 10 s, on 8 cores ([command](../docs/performance.md#follow-ups)):
+`TestFollowUpsCompleteOnce` with 10,000 follow-ups, 100 sites, 200 live queries/s and a kill every 10 s, on 8 cores ([command](earlier-measurements.md#follow-ups)):
 
 | attempts per shard | live p99 without | live p99 with | live p50 without, with | backlog done after |
 |---|---|---|---|---|

@@ -62,7 +62,7 @@ Counting it as late would save an escalation where the retry gives figures.
 
 ## On real processes
 
-Three alternating runs on 32 idle cores compared commit 65a74096 with the same commit without these changes. Each run has eight faults, and [Performance](../docs/performance.md#failures-at-the-peak) has the new rows.
+Three alternating runs on 32 idle cores compared commit 65a74096 with the same commit without these changes. Each run has eight faults, and [A table](earlier-measurements.md#failures-at-the-peak) has the new rows.
 
 | over the 24 faults | without | with |
 |---|---|---|
