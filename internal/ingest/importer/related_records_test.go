@@ -217,3 +217,21 @@ func TestMissedVisitIsNoContact(t *testing.T) {
 		requireRegimens(t, result, err, "LUAD /1 cisplatin "+expected+" []")
 	}
 }
+
+func TestManyRowsThatOmitTheIDAboveAreRefused(t *testing.T) {
+	for interval, expected := range map[int]bool{2: true, 25: false} {
+		text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n"
+		for index := range 100 {
+			text += fmt.Sprintf("p%d,LUAD,IV,1,carboplatin,PD,\n", index)
+			if index%interval == 0 {
+				text += ",,IV,2,docetaxel,PD,\n"
+			}
+		}
+		err := getRefusal(readFiles(t, map[string]string{"a.csv": text}, "a.csv", ""))
+		if expected {
+			requireError(t, err, "row 3: patient_id is empty in this row and after 49 more patients")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}

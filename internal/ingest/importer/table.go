@@ -188,6 +188,29 @@ func describeMissingID(text string) string {
 	return "patient_id is a placeholder, such as #N/A or NULL"
 }
 
+// checkOmittedIDs refuses a table in which many patients are followed by a treatment without an id, as when merged cells are saved as CSV.
+// If those rows were only dropped, the patients would lack their next treatments. It requires t.rows in file order.
+func (t *courseTable) checkOmittedIDs() {
+	const minRowCount, maxPercent = 3, 5
+	var rowNumbers []int32
+	isPatient := map[string]bool{}
+	for index := 1; index < len(t.rows); index++ {
+		if row := &t.rows[index]; row.dropReason == describeMissingID("") && row.drugs != nil && t.courses[index-1].PatientID != "" {
+			rowNumbers = append(rowNumbers, row.number)
+		}
+	}
+	if len(rowNumbers) < minRowCount {
+		return
+	}
+	for index := range t.courses {
+		isPatient[t.courses[index].PatientID] = true
+	}
+	if 100*len(rowNumbers) > maxPercent*(len(isPatient)-1) {
+		t.result.addError(t.getLocation(int(rowNumbers[0])), fmt.Sprintf("patient_id is empty in this row and after %d more patients, "+
+			"so these rows can continue the patient above; write the id in each row, or delete them", len(rowNumbers)-1))
+	}
+}
+
 // parseSubject parses the patient and the cancer type.
 func (t *courseTable) parseSubject(row *tableRow, fields *record) {
 	var err error

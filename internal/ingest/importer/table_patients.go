@@ -17,6 +17,7 @@ const maxPatientRowCount = 5_000
 
 // addCourses completes the rows of each patient, and adds them to the result in file order.
 func (t *courseTable) addCourses() error {
+	t.checkOmittedIDs()
 	t.result.declarePatients(t.terms.Patients)
 	for index := range t.rows {
 		t.rows[index].course = &t.courses[index] // The slice may have moved as it grew.

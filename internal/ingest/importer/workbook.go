@@ -188,6 +188,8 @@ func (s *sheetReader) readCell(row *workbook.Row, sheetColumn, column int) (stri
 		result.addNote(s.table.getLocation(row.Number), mapping.ColumnNames[column]+": "+cell.DescribeProblem())
 	case cell.DescribeProblem() != "":
 		result.addError(s.table.getLocation(row.Number)+", column "+mapping.ColumnNames[column], cell.DescribeProblem())
+	case cell.IsStruck && text != "":
+		result.addError(s.table.getLocation(row.Number)+", column "+mapping.ColumnNames[column], "the cell has struck-through text; delete that text or the row, or remove the format")
 	case column == columnBiomarkers:
 		s.checkSubheading(sheetColumn, text)
 	case column == columnPatientID && cell.IsFormula && text == "0":

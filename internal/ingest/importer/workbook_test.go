@@ -43,6 +43,7 @@ func TestWorkbookWithUnreadCoursesIsRefused(t *testing.T) {
 		{[]string{formatSheetRows(sheetHeader+",comment", row+",a\vb", row)}, `sheet "S1": the part`},
 		{[]string{valid, formatSheetRows(strings.Replace(sheetHeader, "therapy", "drug", 1), row)}, `"S2" appears to hold courses`},
 		{[]string{valid, formatSheetRows(row)}, `"S2" appears to hold courses`},
+		{[]string{formatSheetRows(sheetHeader, row+`<c s="4" t="inlineStr"><is><t>EGFR L858R</t></is></c>`)}, "row 2, column biomarkers: the cell has struck-through text"},
 		{[]string{valid, valid}, "both have the header"},
 		{[]string{formatSheetRows(sheetHeader, row+"<c><f>X1</f><v/></c>")}, "row 2, column biomarkers: the formula has no stored result"},
 		{[]string{formatSheetRows(sheetHeader, row+"TP53 R273H,EGFR L858R")}, "column H: the column has values but no heading"},

@@ -8,6 +8,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // ManifestFileName is the usual name of a Manifest in an export's directory.
@@ -80,10 +82,35 @@ func CheckExportRequest(requestURL string) error {
 		return &IncompleteError{"was requested with _since, so it holds only the resources that have changed"}
 	case query.Has("_until"), strings.Contains(strings.Join(query["_typeFilter"], ","), "_lastUpdated"):
 		return &IncompleteError{"was requested with _until or a _typeFilter on _lastUpdated, so it lacks the resources that changed at other times"}
+	case omitsTreatments(strings.Join(query["_typeFilter"], ",")):
+		return &IncompleteError{"was requested with a _typeFilter that omits the later or the finished medications, so it lacks next treatments"}
 	case query.Has("_elements"):
 		return &IncompleteError{"was requested with _elements, so its resources can lack a death or a status"}
 	}
 	return nil
+}
+
+// nextFilterPattern matches the start of a further query in a _typeFilter. Other commas separate the values of a parameter.
+var nextFilterPattern = lazyregexp.New(`,\s*([A-Z]\w+\?)`)
+
+// upperBoundPattern matches the value of a date parameter that excludes later days.
+var upperBoundPattern = lazyregexp.New(`^(?:lt|le|eb)\d{4}`)
+
+// omitsTreatments reports whether the queries of typeFilter for some medication resource all have an upper bound on a date, or a status other than completed.
+func omitsTreatments(typeFilter string) bool {
+	isPartialByType := map[string]bool{}
+	for filter := range strings.SplitSeq(nextFilterPattern.ReplaceAllString(typeFilter, "\n$1"), "\n") {
+		resourceType, _, _ := strings.Cut(filter, "?")
+		parameters := parseQuery(filter)
+		isPartial := parameters.Has("status") && !strings.Contains(parameters.Get("status"), "completed")
+		for _, values := range parameters {
+			isPartial = isPartial || slices.ContainsFunc(values, upperBoundPattern.MatchString)
+		}
+		if wasPartial, isListed := isPartialByType[resourceType]; strings.HasPrefix(resourceType, "Medication") && resourceType != "Medication" && (wasPartial || !isListed) {
+			isPartialByType[resourceType] = isPartial
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(isPartialByType)), true)
 }
 
 // ResourceCounts holds the number of resources by type, with every copy. The key "" counts other documents, or in an expectation resources of any type.
