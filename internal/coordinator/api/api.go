@@ -121,6 +121,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	}
 	s.readLog.GetRestoreID = authenticator.GetRestoreID
 	s.network.Store(options.Network)
+	s.setIssuers(ctx, nil, options.Network.OIDCIssuers)
 	s.registerQueryOperations()
 	s.registerViewOperation()
 	s.registerFollowUpOperation()
@@ -155,7 +156,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (h *Handler) SetNetwork(ctx context.Context, network *config.Network) {
 	h.server.authenticator.SetIssuers(ctx, network.OIDCIssuers)
 	h.server.limiter.SetLimits(network.RequesterLimits)
-	h.server.network.Store(network)
+	h.server.setIssuers(ctx, h.server.network.Swap(network).OIDCIssuers, network.OIDCIssuers)
 }
 
 // CheckReady returns why the handler fails every query, or nil.

@@ -263,17 +263,24 @@ func (s *server) checkIndependentAuditor(ctx context.Context, session *auth.Sess
 	var checks errgroup.Group
 	for _, name := range session.ListValidNames() {
 		checks.Go(func() error { return s.checkProfileHistory(ctx, session, name, inputs) })
+		checks.Go(func() error {
+			linkedNames, err := s.listLinkedNames(ctx, name)
+			for index := 0; index < len(linkedNames) && err == nil; index++ {
+				err = s.checkProfileHistory(ctx, session, linkedNames[index], inputs)
+			}
+			return err
+		})
 	}
 	return checks.Wait()
 }
 
-// checkProfileHistory is checkIndependentAuditor for the history under auditor, which is one name of session.
+// checkProfileHistory is checkIndependentAuditor for the history under auditor, which is a name of session or one that is linked to it.
 func (s *server) checkProfileHistory(ctx context.Context, session *auth.Session, auditor string, inputs *answer.Inputs) error {
 	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, quota.FormatProfileKey(inputs.Profile))
 	if err != nil {
 		return markUnavailable(err)
 	}
-	if hasQueried || session.IsSubmitter(inputs.Requester) {
+	if hasQueried || session.IsSubmitter(inputs.Requester) || auth.IsSameRequester(auditor, inputs.Requester) {
 		return newProblem(http.StatusForbidden, "query_id: %s has submitted the profile of %q, so another auditor must read its packets", auditor, inputs.QueryID)
 	}
 	if isUnknown {

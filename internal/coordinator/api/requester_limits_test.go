@@ -1,11 +1,8 @@
 package api
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -24,21 +21,4 @@ func TestKnownIssueFirstReleaseServiceReadsOwnPackets(t *testing.T) {
 	auditor, _, err := auth.IssueToken(t.Context(), f.store, auth.Principal{Hospital: "north", Subject: "d", Role: auth.RoleAuditor}, time.Now(), time.Hour)
 	require.NoError(t, err)
 	require.KnownIssue(t, f.send(auditor, "GET /v1/queries/own/packets", "").Code, 403, 200)
-}
-
-func TestKnownIssueSubjectChangeFromAnotherClaimRestartsTheLimit(t *testing.T) {
-	f, signToken := newProviderFixture(t)
-	token := signToken("oncology", jwt.MapClaims{"sub": "sub-1", "upn": "ann@north.example"})
-	setSubjectClaim := func(claim string) {
-		for _, handler := range f.handlers {
-			network := *handler.(*Handler).server.network.Load()
-			network.OIDCIssuers = slices.Clone(network.OIDCIssuers)
-			network.OIDCIssuers[0].SubjectClaim = claim
-			handler.(*Handler).SetNetwork(t.Context(), &network)
-		}
-	}
-	setSubjectClaim("upn")
-	f.expect(200, token, postQuery, formatQuery("first", "V600E"))
-	setSubjectClaim("sub")
-	require.KnownIssue(t, f.send(token, postQuery, formatQuery("second", "V600K")).Code, 429, 200)
 }

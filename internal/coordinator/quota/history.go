@@ -66,6 +66,11 @@ func containsProfile(admissions []admission, profile digest, now time.Time, maxA
 	return slices.ContainsFunc(admissions, func(a admission) bool { return a.profile == profile && now.Sub(a.time) < maxAge })
 }
 
+// hasAdmission compares times in whole seconds, as a register has them.
+func (h *history) hasAdmission(other admission) bool {
+	return slices.ContainsFunc(h.admissions, func(a admission) bool { return a.profile == other.profile && a.time.Unix() == other.time.Unix() })
+}
+
 func (h *history) hasLease(leaseID uint64) bool {
 	return slices.ContainsFunc(h.leases, func(l lease) bool { return l.id == leaseID })
 }

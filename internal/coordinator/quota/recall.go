@@ -148,7 +148,8 @@ func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey stri
 	return false, isUnknown, nil
 }
 
-// InheritHistory starts the history of requesterName, if it has none, with the profiles of earlierNames, which name the same person.
+// InheritHistory gives requesterName the profiles of earlierNames, which name the same person: of any
+// of them if it has no history, and otherwise of one that has continued its history, as before a reverted change.
 func (l *Limiter) InheritHistory(ctx context.Context, requesterName string, earlierNames []string) error {
 	if len(earlierNames) == 0 {
 		return nil
@@ -156,40 +157,54 @@ func (l *Limiter) InheritHistory(ctx context.Context, requesterName string, earl
 	if err := l.waitForMigration(ctx); err != nil {
 		return err
 	}
-	// One round trip settles the usual cases: the requester has a history, or no earlier name has one.
-	hasHistory := make([]bool, 1+len(earlierNames))
+	// One round trip settles the usual case, in which there is nothing to inherit.
+	registers := make([][]byte, 1+len(earlierNames))
 	var reads errgroup.Group
 	for index, name := range append([]string{requesterName}, earlierNames...) {
 		reads.Go(func() error {
 			register, err := l.store.ReadRegister(ctx, keyPrefix+auth.FoldRequester(name))
-			hasHistory[index] = len(register.Data) > 0
+			registers[index] = register.Data
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil || hasHistory[0] || !slices.Contains(hasHistory, true) {
+	if err := reads.Wait(); err != nil || !slices.ContainsFunc(registers[1:], func(earlier []byte) bool { return canInherit(registers[0], earlier) }) {
 		return err
 	}
 	_, err := kv.UpdateRegister(ctx, l.store, keyPrefix+auth.FoldRequester(requesterName), func(data []byte) ([]byte, error) {
-		if len(data) > 0 {
-			return nil, nil
-		}
-		var inherited history
-		for _, name := range earlierNames {
+		var inherited []admission
+		for index, name := range earlierNames {
+			if !canInherit(data, registers[1+index]) {
+				continue
+			}
 			earlier, err := l.readCompleteHistory(ctx, auth.FoldRequester(name))
 			if err != nil {
 				return nil, err
 			}
 			earlier.forfeitLeases(l.readClock().Add(2 * leaseDuration)) // Their holders did not respond.
-			if len(earlier.admissions) > len(inherited.admissions) {    // A name that has inherited includes its predecessor.
-				inherited.admissions = earlier.admissions
+			if len(earlier.admissions) > len(inherited) {               // A name that has inherited includes its predecessor.
+				inherited = earlier.admissions
 			}
 		}
-		if len(inherited.admissions) == 0 {
-			return nil, nil
+		own, err := parseHistory(data)
+		if inherited = slices.DeleteFunc(inherited, own.hasAdmission); err != nil || len(inherited) == 0 {
+			return nil, err
 		}
-		return inherited.encode(), nil
+		own.admissions = append(own.admissions, inherited...)
+		return own.encode(), nil
 	})
 	return err
+}
+
+// canInherit reports whether the register own is absent, or earlier has its latest known profile. A digest
+// depends on the name, so earlier then has inherited own, and own has not been reset or used since.
+func canInherit(own, earlier []byte) bool {
+	if len(own) == 0 || len(earlier) == 0 {
+		return len(earlier) > 0
+	}
+	ownHistory, _ := parseHistory(own) // An unreadable history has no admissions, and Admit reports it.
+	earlierHistory, _ := parseHistory(earlier)
+	known := slices.DeleteFunc(ownHistory.admissions, func(a admission) bool { return a.profile == digest{} })
+	return len(known) > 0 && earlierHistory.hasAdmission(known[len(known)-1])
 }
 
 // Reset clears the history of requesterName and returns how many admissions it held.

@@ -111,7 +111,7 @@ func (i *issuer) mapToSession(token *oidc.IDToken) (session Session, err error) 
 	newPrincipal := func(subject string) Principal {
 		return Principal{Subject: i.Name + ":" + subject, Hospital: i.Hospital}
 	}
-	session = Session{Principal: newPrincipal(subject), ExpiresAt: token.Expiry.UTC()}
+	session = Session{Principal: newPrincipal(subject), ExpiresAt: token.Expiry.UTC(), claims: claims, issuerName: i.Name}
 	if session.Role, err = i.selectRole(claims); err != nil {
 		return Session{}, fmt.Errorf("%w to %.200q: %w", ErrNoAccess, session.Requester(), err)
 	}
@@ -120,12 +120,7 @@ func (i *issuer) mapToSession(token *oidc.IDToken) (session Session, err error) 
 	}
 	for _, name := range identifyingClaims {
 		for _, alias := range claims.listIdentifiers(name) {
-			principal := newPrincipal(alias)
-			session.aliases = append(session.aliases, principal.Requester())
-			if principal.Role = session.Role; slices.Contains(defaultSubjectClaims, name) && principal.Validate() == nil &&
-				!IsSameRequester(principal.Requester(), session.Requester()) {
-				session.earlierNames = append(session.earlierNames, principal.Requester())
-			}
+			session.aliases = append(session.aliases, newPrincipal(alias).Requester())
 		}
 	}
 	return session, nil

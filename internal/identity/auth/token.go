@@ -73,15 +73,41 @@ type Session struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// aliases holds the requester under each of a JWT's identifyingClaims.
 	aliases []string
-	// earlierNames holds those of aliases that another subject_claim, or none, would have made the requester.
-	earlierNames []string
+	// claims is nil except in a JWT that this process has verified. issuerName is then that of its provider.
+	claims     claimSet
+	issuerName string
 }
 
 // IsFromProvider reports whether the token is a JWT, which the registry does not list.
 func (s *Session) IsFromProvider() bool { return len(s.aliases) > 0 }
 
-// ListEarlierNames returns the other names under which the holder of a JWT may have been a requester.
-func (s *Session) ListEarlierNames() []string { return s.earlierNames }
+// GetIssuerName returns the name of the provider of a JWT, or "".
+func (s *Session) GetIssuerName() string { return s.issuerName }
+
+// ListEarlierNames returns the other names under which the holder of a JWT was a requester if subject_claim was absent or one of formerClaims.
+func (s *Session) ListEarlierNames(formerClaims []string) []string {
+	return s.listOtherNames(slices.Concat(defaultSubjectClaims, formerClaims)...)
+}
+
+// ListVerifiedAddresses returns the names, other than the requester, of the email addresses that the provider of a JWT has verified.
+func (s *Session) ListVerifiedAddresses() []string {
+	if s.claims["email_verified"] == nil || s.claims.checkEmailVerified() != nil {
+		return nil
+	}
+	return s.listOtherNames("email")
+}
+
+func (s *Session) listOtherNames(claimNames ...string) (names []string) {
+	for _, claimName := range claimNames {
+		for _, identifier := range s.claims.listIdentifiers(claimName) {
+			other := Principal{Subject: s.issuerName + ":" + identifier, Hospital: s.Hospital, Role: s.Role}
+			if name := other.Requester(); other.Validate() == nil && !IsSameRequester(name, s.Requester()) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
 
 // ListNames returns every HOSPITAL/SUBJECT by which the token names its holder.
 func (s *Session) ListNames() []string { return append([]string{s.Requester()}, s.aliases...) }
