@@ -152,6 +152,11 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		}
 		return []fhir.Object{newNamedResult(5, "local", "DPYD genotyping", "").With("component", components)}
 	}
+	newCodedPanel := func(code string) []fhir.Object {
+		return []fhir.Object{newPanel()[0].With("component", []fhir.Object{
+			{"code": fhir.Object{"text": "DPYD*13"}, "valueString": "Not detected"}, {"code": fhir.Object{"text": "DPYD*2A"}, "valueCodeableConcept": fhir.NewConcept(code, "")},
+		})}
+	}
 	newScores := func(name string, namesAndValues ...string) []fhir.Object {
 		return []fhir.Object{newPanel(namesAndValues...)[0].With("code", fhir.Object{"text": name})}
 	}
@@ -239,6 +244,13 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		"denial after and":     {[]fhir.Object{fhir.NewProblem("", "Brain metastases and no liver metastases")}, "brain metastases", false},
 		"organ before primary": {[]fhir.Object{fhir.NewProblem("", "Metastasis to brain primary lung")}, "brain metastases", false},
 		"unknown primary":      {[]fhir.Object{fhir.NewProblem("", "Unknown primary liver metastases")}, "liver metastases", false},
+		"limit of an LVEF":     {[]fhir.Object{newNamedResult(40, "local", "LVEF", "30%"), newNamedResult(5, "local", "LVEF lower limit of normal", "55%")}, "reduced lvef", false},
+		"change of an LVEF":    {[]fhir.Object{newNamedResult(5, "local", "LVEF change from baseline", "5%")}, "", true},
+		"future LVEF":          {[]fhir.Object{newNamedResult(40, "local", "LVEF", "30%"), newNamedResult(-4000, "local", "LVEF", "60%")}, "reduced lvef", false},
+		"coded carrier":        {newCodedPanel("LA6706-1"), "", true},
+		"coded absence":        {newCodedPanel("LA9634-2"), "", false},
+		"described Karnofsky":  {[]fhir.Object{newNamedResult(5, "local", "Karnofsky", "30 - Severely disabled")}, "ecog 3+", false},
+		"ECOG beside a marker": {newScores("Oncology assessment", "ECOG", "4", "PD-L1 TPS", "60%"), "ecog 3+", false},
 		"hormone resistance":   {[]fhir.Object{fhir.NewProblem("Z19.2", "")}, "", false},
 		"mention":              {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {

@@ -260,6 +260,9 @@ func (b *chartBuilder) addFact(item *record) {
 		b.addDose(item, &read)
 	case kindVariant, kindMarkerTest:
 		b.addFindings(item, &read)
+		if read.hasScore {
+			b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
+		}
 	case kindAssessment, kindStageGroup:
 		b.addUnresolvedTerms(item.key, read.reviewItems, true)
 		named, _, exclusion := b.resolveTargets(item, &read)

@@ -58,6 +58,8 @@ type content struct {
 	isVoidDose, isEndedPlan bool
 	// isScoreText is set for a performance status whose name is only partly understood, and whose value is no number.
 	isScoreText bool
+	// hasScore is set for a panel that has a performance status beside its findings.
+	hasScore bool
 	// hasInheritedReason is set for a medication whose reason is that of its order.
 	hasInheritedReason bool
 	// statesNoDisease is set for a Condition that is a status or a sign. One that is not known to be another disease has a nameItem.
@@ -158,10 +160,11 @@ func (c *Collector) readObservation(item *resource) content {
 	case c.identifyTest(item.Code).tokens.hasRole("figo"):
 		return c.readNamedStageGroup(item)
 	}
-	read := c.readResult(item)
+	read, score := c.readResult(item), c.readScales(item)
 	if read.kind == kindNone {
-		return cmp.Or(c.readScales(item), read)
+		return cmp.Or(score, read)
 	}
+	read.ecog, read.hasPoorECOG, read.hasScore = score.ecog, score.hasPoorECOG, score.kind != kindNone && (!score.isOtherScale || score.hasPoorECOG)
 	return read
 }
 

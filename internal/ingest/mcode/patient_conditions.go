@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
@@ -158,13 +159,20 @@ func (t patientTest) matchesName(pattern interface{ MatchString(string) bool }, 
 }
 
 func (t patientTest) isNamedBy(concepts ...concept) bool {
-	return hasAnyCode(concepts, t.codes...) || t.matchesName(t.namePattern, concepts...)
+	isNamed := hasAnyCode(concepts, t.codes...) || t.matchesName(t.namePattern, concepts...)
+	return isNamed && (t.isInherited || !comparisonPattern.MatchString(joinNames(concepts...)))
 }
+
+// comparisonPattern matches the name of a value with which a measurement is compared. Such a value only mentions the test.
+var comparisonPattern = lazyregexp.New(`(?i)\b(?:limit|lln|reference|normal range|threshold|baseline|previous|prior|change|delta|difference|target)\b`)
+
+// absentCodes holds the LOINC and SNOMED CT codes of absent, not detected and negative.
+var absentCodes = []string{"LA9634-2", "LA11883-8", "LA6577-6", "260415000", "260385009"}
 
 var absentVariantPattern = lazyregexp.New(`(?i)^(?:absent|negative|not (?:detected|present))$`)
 
 func isAbsentVariant(item *resource) bool {
-	return item.ValueCodeableConcept.hasCode("LA9634-2") || slices.ContainsFunc(item.listValueTexts(), absentVariantPattern.MatchString)
+	return item.ValueCodeableConcept.hasCode(absentCodes...) || slices.ContainsFunc(item.listValueTexts(), absentVariantPattern.MatchString)
 }
 
 // listResults returns the results of each Observation whose code, gene, component or value names t, whatever the type of its value.
@@ -175,7 +183,8 @@ func (t patientTest) listResults(observations []*resource) (results []patientRes
 	}
 	for _, item := range observations {
 		values := slices.DeleteFunc(append([]codedValue{item.codedValue}, item.Component...), func(value codedValue) bool {
-			return len(value.listValueTexts()) == 0 || value.Code.hasCode(geneCode)
+			isCodedResult := len(value.ValueCodeableConcept.toTerm().Codes) > 0 && (t.isNamedBy(value.Code) || t.isInherited && variantNamePattern.MatchString(joinNames(value.Code)))
+			return len(value.listValueTexts()) == 0 && !isCodedResult || value.Code.hasCode(geneCode)
 		})
 		isNamed := t.isNamedBy(append(item.listComponents(geneCode), item.Code)...)
 		found := readResults(values, isNamed)
@@ -225,14 +234,14 @@ func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientRe
 			continue
 		}
 		valueCount++
-		texts, isOneVariant := value.listValueTexts(), variantNamePattern.MatchString(joinNames(value.Code))
-		switch result := t.parseTexts(texts); {
+		isOneVariant := variantNamePattern.MatchString(joinNames(value.Code))
+		switch result := t.parseTexts(value.listValueTexts()); {
 		case result.term != "":
 			return []patientResult{result}
 		case result.isRead:
 			isWholeGene := value.Code.hasCode(t.codes...) || !isOneVariant && slices.ContainsFunc(value.Code.toTerm().Names, wholeGenePattern.MatchString)
 			isGeneNormal = isGeneNormal || isWholeGene && normalPhenotypePattern.MatchString(result.text)
-		case !isOneVariant || !slices.ContainsFunc(texts, absentVariantPattern.MatchString):
+		case !isOneVariant || !isAbsentVariant(&resource{codedValue: value}):
 			unreadTexts = append(unreadTexts, result.text)
 		}
 	}
@@ -245,8 +254,9 @@ func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientRe
 // selectTerms returns the terms of the latest readable results, or of all if t is inherited, and describes the unread results that can outdate them.
 func (t patientTest) selectTerms(results []patientResult) (terms, unread []string) {
 	var latestDay string
+	tomorrow := time.Now().AddDate(0, 0, 1).Format(time.DateOnly) // A later day is a typing error, which outdates nothing.
 	for _, result := range results {
-		if result.isRead && !t.isInherited {
+		if result.isRead && !t.isInherited && result.day <= tomorrow {
 			latestDay = max(latestDay, result.day)
 		}
 	}

@@ -129,6 +129,9 @@ func (c *Collector) readUnknownScale(item *resource) content {
 	return content{kind: kindPerformance, isOtherScale: isHarmless, isScoreText: isText && !isHarmless, note: "the name of the performance status is not understood, so its score is not used"}
 }
 
+// describedScorePattern matches a number that its definition follows, as in "30 - Severely disabled".
+var describedScorePattern = lazyregexp.New(`^(\d+) ?%? ?[-–:=(,]? ?\pL{3}`)
+
 // readOtherScale makes a Karnofsky or Lansky score a review item, because the tables that convert it to an ECOG score disagree.
 func (c *Collector) readOtherScale(item *resource) content {
 	scale, value := "Karnofsky", cmp.Or(item.getScoreTerm().Names...)
@@ -139,6 +142,9 @@ func (c *Collector) readOtherScale(item *resource) content {
 	}
 	read := c.readScore(mapping.NewTerm(scale + " " + value))
 	read.isOtherScale = true
+	if match := describedScorePattern.FindStringSubmatch(value); match != nil && !read.hasPoorECOG {
+		read.hasPoorECOG = mapping.StatesPoorECOG(scale + " " + match[1])
+	}
 	return read
 }
 
