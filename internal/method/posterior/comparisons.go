@@ -27,6 +27,8 @@ type strataCell struct {
 	// evenPairs is the sum of courses²/size of those blocks.
 	evenPairs int64
 	lossTrend lossTrend
+	// singleStratumLogRatio is the sum of computeSingleStratumLogRatio.
+	singleStratumLogRatio int64
 	// comparable is of the blocks that have another therapy, and compared of those among them in which it has an overlap.
 	comparable, compared weightedCounts
 }
@@ -64,6 +66,7 @@ func (version5) addComparisons(g *groupSums, block *evidence.Packet, arms []armC
 		c.fullOverlap += convertToFixed(arm.courses * (total - arm.courses) / total)
 		c.evenPairs += convertToFixed(arm.courses * arm.courses / total)
 		c.lossTrend.addBlock(arm, total)
+		c.singleStratumLogRatio += convertToFixed(computeSingleStratumLogRatio(block, arm, total))
 	}
 	if s.setVirtualCounts(block, arms) {
 		g.addVirtualStratum(block, w)

@@ -174,6 +174,20 @@ const (
 	minTrendBlockCount, maxTrendOdds, minTrendSpread = 6, 4, 0.04
 )
 
+// Constants of Posterior.SingleStratumReaches. journal/single-stratum-therapies.md has the measurements behind them.
+const (
+	// A therapy with minOutsideShare of its courses outside its main stratum is ordinarily confounded.
+	minOutsideShare = 0.1
+	// If it has only one stratum, a block is assumed to lack a solution half as often, so unsolvedLogRatio is about log(1/2).
+	unsolvedLogRatio = -0.7
+	// Three blocks without a solution show several strata. Ordinary confounding exceeds singleStratumLogRatio, which is log(100), with a probability of about 1% at most.
+	severalStrataLogRatio, singleStratumLogRatio = -1.5, 4.6
+	// In a stratum with maxStratumRatio times the therapy's courses, the rounding of a packet admits a solution in nearly every block.
+	maxStratumRatio = 6
+	// Chance alone can put under minSingleStratumCourses courses into one stratum. minLossVariance allows for the rounding of the overlaps.
+	minSingleStratumCourses, minLossVariance = 20, 0.25
+)
+
 // Numerical constants.
 const (
 	// fixedPointScale is the number of integer units in 1.

@@ -101,6 +101,7 @@ func (c *strataCell) add(term *strataCell) {
 	for index, sum := range term.lossTrend {
 		c.lossTrend[index] += sum
 	}
+	c.singleStratumLogRatio += term.singleStratumLogRatio
 	c.comparable.add(term.comparable)
 	c.compared.add(term.compared)
 }

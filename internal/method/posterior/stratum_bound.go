@@ -17,23 +17,24 @@ type strataLayout struct {
 	peers []document.TherapySet
 }
 
-// setStratumBound sets Reaches, StratumPeers and IsolatedShares. blockReaches is the result of allowForConfinement.
+// setStratumBound sets Reaches, StratumPeers, IsolatedShares and SingleStratumReaches. blockReaches is the result of allowForConfinement.
 func (p *Posterior) setStratumBound(m *model, blockReaches []float64, layout *strataLayout) {
-	// No therapy loses less than the share that is common to all.
+	// No therapy loses less than the share that is common to all. commonLossShare is an upper limit of that share, and leastLossShare an estimate.
 	var overlapSum, fullOverlapSum, evenPairSum int64
-	commonLossShare := 1 - minStratifiedShare
+	commonLossShare, leastLossShare := 1-minStratifiedShare, 1-minStratifiedShare
 	for _, therapy := range m.therapies {
 		c := m.sumStrataCells(therapy)
 		overlapSum, fullOverlapSum, evenPairSum = overlapSum+c.unweightedOverlap, fullOverlapSum+c.fullOverlap, evenPairSum+c.evenPairs
 		loss, deviation := c.computeOverlapLoss()
 		commonLossShare = min(commonLossShare, (loss+deviation)/(convertToFloat(c.fullOverlap)+epsilon))
+		leastLossShare = min(leastLossShare, loss/(convertToFloat(c.fullOverlap)+epsilon))
 	}
 	// Where hardly any course has a stage and a line, no profile could tell the strata apart either.
 	if float64(overlapSum) <= minStratifiedShare*float64(fullOverlapSum) {
 		return
 	}
 	p.Reaches, p.IsolatedShares = make([]float64, len(p.Estimates)), make([]float64, len(p.Estimates))
-	p.StratumPeers = make([]document.TherapySet, len(p.Estimates))
+	p.StratumPeers, p.SingleStratumReaches = make([]document.TherapySet, len(p.Estimates)), make([]float64, len(p.Estimates))
 	for index, therapy := range m.therapies {
 		c := m.sumStrataCells(therapy)
 		overlap := convertToFloat(c.unweightedOverlap)
@@ -42,13 +43,14 @@ func (p *Posterior) setStratumBound(m *model, blockReaches []float64, layout *st
 			p.IsolatedShares[therapy] = float64(c.fullOverlap+c.evenPairs) / float64(fullOverlapSum+evenPairSum)
 		}
 		lower, upper := c.lossTrend.computeInterceptLimits()
-		reach := min(c.computePooledReach(min(commonLossShare, upper)), layout.patternReaches[index])
+		_, deviation := c.computeOverlapLoss()
+		reach := min(c.computePooledReach(min(commonLossShare, upper), deviation), layout.patternReaches[index])
 		// Only the blocks' estimate works for two therapies, which lose the same overlap. It takes their courses of unknown stage for a confinement,
 		// but those seldom bring it below minOrdinaryReach.
 		if lower <= maxChanceLossShare || blockReaches[index] < minOrdinaryReach {
 			reach = min(reach, blockReaches[index])
 		}
-		p.Reaches[therapy] = reach
+		p.Reaches[therapy], p.SingleStratumReaches[therapy] = reach, c.computeSingleStratumReach(min(leastLossShare, upper))
 		for peer := range layout.peers[index].All() {
 			p.StratumPeers[therapy] |= 1 << m.therapies[peer]
 		}
@@ -61,9 +63,9 @@ func (c *strataCell) computeOverlapLoss() (loss, deviation float64) {
 	return loss, math.Sqrt(loss + 1)
 }
 
-// computePooledReach returns the reach that the loss of overlap beyond commonLossShare implies.
-func (c *strataCell) computePooledReach(commonLossShare float64) float64 {
-	loss, deviation := c.computeOverlapLoss()
+// computePooledReach returns the reach that the loss of overlap beyond commonLossShare and deviation implies.
+func (c *strataCell) computePooledReach(commonLossShare, deviation float64) float64 {
+	loss, _ := c.computeOverlapLoss()
 	excess := (loss - deviation - float64(commonLossShare*convertToFloat(c.fullOverlap))) / (1 - commonLossShare)
 	even := convertToFloat(c.evenPairs) + 1
 	return even / (even + max(excess, 0))

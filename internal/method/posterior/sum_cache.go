@@ -139,7 +139,7 @@ func (s *Sums) negate() {
 			negateElements(strata.lossTrend[:])
 			negateValues(&c.courses, &c.successes, &c.binomial, &c.clustered, &c.successPairs, &c.mixedPairs, &c.failurePairs, &c.squaredPairs, &c.score,
 				&strata.courses, &strata.overlap, &strata.ownPairs, &strata.residual, &strata.unweightedOverlap, &strata.fullOverlap, &strata.evenPairs,
-				&strata.comparable.courses, &strata.comparable.successes, &strata.compared.courses, &strata.compared.successes,
+				&strata.comparable.courses, &strata.comparable.successes, &strata.compared.courses, &strata.compared.successes, &strata.singleStratumLogRatio,
 				&c.concentration.even, &c.concentration.excess, &c.concentration.variance)
 		}
 	}

@@ -42,10 +42,13 @@ func newPacket(cohorts string) evidence.Packet {
 			}
 		}
 	}
+	convertToUnits := func(numerator int32) int32 {
+		return int32(math.Floor(evidence.StratumScale*float64(numerator)/float64(courseTotal) + 0.5))
+	}
 	for therapy, responders := range packet.Responders {
 		courseCount := responders + packet.NonResponders[therapy]
-		packet.Excess[therapy] = evidence.StratumScale * (responders*courseTotal - courseCount*successTotal) / courseTotal
-		packet.Overlap[therapy] = evidence.StratumScale * courseCount * (courseTotal - courseCount) / courseTotal
+		packet.Excess[therapy] = convertToUnits(responders*courseTotal - courseCount*successTotal)
+		packet.Overlap[therapy] = convertToUnits(courseCount * (courseTotal - courseCount))
 		for partner, count := range partnerCounts[therapy] {
 			if count > 0 {
 				packet.Partners = append(packet.Partners, evidence.Partner{Therapy: uint8(therapy), Partner: uint8(partner), CourseCount: count})

@@ -6,7 +6,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// Therapy a was given only in a stage with 70% of the patients. Ordinary confounding gives the same packets.
-func TestKnownIssueLeadInTheLargestStageIsSuggestedForAll(t *testing.T) {
-	require.KnownIssue(t, summarize(decideAcrossStrata(nil, newStratified(20, "a 56/70, b 21/70", "b 3/10, c 12/%d"))) == "a", false, true)
+// Therapy a was given only in a line with 70% of the patients, who are in two stages. Ordinary confounding gives the same packets.
+func TestKnownIssueLeadInSeveralStrataIsSuggestedForAll(t *testing.T) {
+	sites := newStratified(20, "a 24/30, b 12/%d", "a 32/40, b 7/23", "b 3/10, c 12/%d")
+	require.KnownIssue(t, summarize(decideAcrossStrata(nil, sites)) == "a", false, true)
 }

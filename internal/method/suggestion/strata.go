@@ -20,10 +20,12 @@ func (r *rules) findStratumBound() (bound document.TherapySet, reaches [document
 		return 0, reaches
 	}
 	// No other therapy reaches the strata of an isolated one. A patient in whom it has failed is past them.
-	sharedReach := 1.0
+	sharedReach, remainingShare := 1.0, 1.0
 	for therapy, share := range fit.IsolatedShares {
 		if r.Assessments[therapy].Standing != standingFailed {
 			sharedReach -= share
+		} else {
+			remainingShare -= share
 		}
 	}
 	for therapy, reach := range fit.Reaches {
@@ -31,8 +33,13 @@ func (r *rules) findStratumBound() (bound document.TherapySet, reaches [document
 			reach = min(reach, sharedReach)
 		}
 		isExempt := fit.StratumPeers[therapy] == 0 || r.targeted.Contains(therapy) || r.Assessments[therapy].RequiredFor != ""
+		// A therapy of several strata can have a low reach through ordinary confounding. One of a single stratum cannot.
+		isBound := reach < posterior.MinTransferableReach
+		if singleStratumReach := fit.SingleStratumReaches[therapy]; singleStratumReach < minCoveredShare*remainingShare {
+			reach, isBound = min(reach, singleStratumReach/remainingShare), true
+		}
 		reaches[therapy] = reach
-		bound.AddIf(therapy, reach < posterior.MinTransferableReach && !isExempt)
+		bound.AddIf(therapy, isBound && !isExempt)
 	}
 	return bound, reaches
 }

@@ -25,6 +25,11 @@ func TestLeadInOneStageIsNotSuggestedForAll(t *testing.T) {
 	}{
 		{"equal therapies elsewhere", escalation, nil, []string{"a 16/20, b 6/20", "b 9/30, c 12/%d"}},
 		{"one rival, half of the patients", escalation, nil, []string{"a 20/25, b 8/25", "b 15/%d"}},
+		{"70% of the patients", escalation, nil, []string{"a 56/70, b 21/70", "b 3/10, c 12/%d"}},
+		{"70% of the patients, and one rival", escalation, nil, []string{"a 43/53, b 17/%d", "b 14/43"}},
+		{"70% of the patients, and a best therapy elsewhere", "a b", nil, []string{"a 56/70, b 28/70", "b 8/20, c 4/%d"}},
+		{"a small share of the largest stage", escalation, nil, []string{"a 12/14, b 30/100, c 12/%d", "b 12/40, c 6/20"}},
+		{"95% of the patients", "a", nil, []string{"a 56/70, b 21/70, c 12/%d", "b 2/5, c 1/4"}},
 		{"a best therapy elsewhere", "b a", nil, []string{"a 32/40, b 16/40, c 4/20", "b 28/70, c 6/%d"}},
 		{"disjoint lines", "a c", nil, []string{"a 40/50, b 15/50", "c 25/50, d 8/%d"}},
 		{"a combination", "b d a", nil, []string{"a+d 19/20, b 10/20", "b 30/60, c 8/%d"}},
@@ -33,6 +38,7 @@ func TestLeadInOneStageIsNotSuggestedForAll(t *testing.T) {
 		{"targeted", "a", assessmentsByName{"a": targeted}, []string{"a 16/20, b 6/20", "b 9/30, c 12/%d"}},
 		{"every stage", "a", nil, []string{"a 16/20, b 6/20", "a 24/30, b 9/30, c 12/%d"}},
 		{"Simpson's paradox at 9 to 1", "a", nil, []string{"a 5/5, b 35/%d", "a 24/50, b 1/5"}},
+		{"uneven use in two stages", "a", nil, []string{"a 56/70, b 15/%d", "a 7/9, b 21/70"}},
 		{"no recorded stage", "a", nil, []string{"a 16/20", "b 6/%d"}},
 		{"a third without a stage", "a", nil, []string{"a 32/40, b 12/40, c 12/%d", "a 16/20", "b 6/20", "c 6/25"}},
 	} {

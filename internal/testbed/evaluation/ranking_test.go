@@ -145,5 +145,6 @@ func TestNoiseLeavesMostSuggestions(t *testing.T) {
 
 func TestLeaderOfOneLineRarelyGivesAWrongSet(t *testing.T) {
 	t.Parallel()
-	requireTargets(t, 100, "leader of one of two disjoint lines: 30 sites, 6,000 cases", "leader of one of three lines: 400 sites, 5,000 cases")
+	requireTargets(t, 100, "leader of one of two disjoint lines: 30 sites, 6,000 cases", "leader of one of three lines: 400 sites, 5,000 cases",
+		"leader of one of two equal lines: 30 sites, 6,000 cases", "leader of one line with 70% of the patients: 30 sites, 6,000 cases")
 }

@@ -73,6 +73,7 @@ var prescribingRegimes = []regime{
 // ownLineRegimes have a leader that only the patients of one line can have.
 var ownLineRegimes = []regime{
 	newBoundRegime("of two equal lines: 30 sites, 6,000 cases", 30, 6000, 4, 3, twoEqualLines),
+	newBoundRegime("line with 70% of the patients: 30 sites, 6,000 cases", 30, 6000, 4, 3, []factorLevel{{0.3, 0}, {0.7, 0}}),
 	newBoundRegime("of three lines: 20 sites, 1,000 cases", 20, 1000, 3, 2, nil),
 	newBoundRegime("of two lines, with one rival: 12 sites, 2,000 cases", 12, 2000, 2, 1, twoUnequalLines),
 	newBoundRegime("of two disjoint lines: 30 sites, 6,000 cases", 30, 6000, 4, 0, twoUnequalLines),

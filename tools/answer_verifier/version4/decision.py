@@ -219,16 +219,21 @@ class DecisionVersion5(Decision):
             if any(t in selection.members or is_targeted and self.therapies[t].required_for for t in alternative.members[:1]):
                 selection, omitted, self.avoided = alternative, avoidable, avoidable.intersection(selection.members)
         profile = self.evidence.document["profile"]
-        reach = {} if profile.get("stage") and profile.get("line") else self.compute_reaches()
-        self.bound = {t for t in reach if reach[t] < 0.6 and t not in self.targeted and not self.therapies[t].required_for}
+        reach, confined = ({}, set()) if profile.get("stage") and profile.get("line") else self.compute_reaches()
+        self.bound = {t for t in confined if t not in self.targeted and not self.therapies[t].required_for}
         return self.cover_strata(selection, partners, omitted, reach)
 
-    def compute_reaches(self) -> dict[int, float]:
-        strata, shared = self.evidence.heard_fit.bound, 1.0
+    def compute_reaches(self) -> tuple[dict[int, float], set[int]]:
+        """Return stratum_reach, and the therapies that are bound unless they are targeted or required."""
+        strata, shared, remaining = self.evidence.heard_fit.bound, 1.0, 1.0
         for t, share in strata.isolated.items():
             if self.therapies[t].standing != "failed":
                 shared -= share
-        return {t: reach if t in strata.isolated else min(reach, shared) for t, reach in strata.reach.items()}
+            else:
+                remaining -= share
+        reaches = {t: reach if t in strata.isolated else min(reach, shared) for t, reach in strata.reach.items()}
+        single = {t: min(reaches[t], reach / remaining) for t, reach in strata.single_reach.items() if reach < 0.9 * remaining}
+        return reaches | single, {t for t in reaches if reaches[t] < 0.6 or t in single}
 
     def find_general_member(self, members: tuple[int, ...], partners: list[set[int]]) -> int | None:
         excluded = self.bound.union(self.foreign, *(partners[m] for m in members if m in self.bound))

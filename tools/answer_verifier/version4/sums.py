@@ -101,6 +101,7 @@ class Cell:
     CN: int = 0
     CY: int = 0
     EP: int = 0
+    LR: int = 0
     LT: tuple[int, ...] = (0,) * 7
 
     @property

@@ -1,11 +1,28 @@
 """The section Sums of method-5-posterior.md."""
 
-from math import sqrt
+from math import floor, sqrt
 
 from ..document import JsonObject
 from ..pooling import sum_in_order
-from .numerics import Vector, clamp_to_fixed, dot, to_fixed
+from .numerics import Vector, clamp_to_fixed, dot, exp, log, to_fixed
 from .sums import Group, compute_block_weight, compute_noisy_weight, fit_virtual_stratum, list_course_counts
+
+
+def compute_single_stratum_ratio(block: JsonObject, t: int, total: int) -> float:
+    r, o = block["responders"][t], block["overlap"][t] / 16
+    c, expected, tolerance = float(r + block["non_responders"][t]), r - block["excess"][t] / 16, 0.501 / 16
+    if o == 0 or 6 * (c - o) <= c:
+        return 0
+    k = c / (c - o)
+    nearest = floor(c * k + 0.5)
+    sizes = [
+        n for n in range(nearest - 1, nearest + 2)
+        if c <= n <= total and abs(c * (n - c) / n - o) <= tolerance and abs(c * floor(expected * n / c + 0.5) / n - expected) <= tolerance
+    ]
+    if not sizes:
+        return -0.7
+    x = (1 - k * k * k / 256) * (1 - exp(-0.1 * (c - 1)))
+    return 0 if total in sizes else log((1 - x / 2) / (1 - x))
 
 
 class GroupVersion5(Group):
@@ -22,6 +39,7 @@ class GroupVersion5(Group):
             cell.UO += to_fixed(block["overlap"][t] / 16)
             cell.FO += to_fixed(c * (total - c) / total)
             cell.EP += to_fixed(c * c / total)
+            cell.LR += to_fixed(compute_single_stratum_ratio(block, t, total))
             x, full = c / (total - c), c * (total - c) / total
             if x <= 4 and total >= 10:
                 y, w = max(1 - block["overlap"][t] / 16 / full, -1), full / (1 + 0.08 * full)
