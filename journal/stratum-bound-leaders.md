@@ -67,7 +67,7 @@ and its share of the courses limits the others' reach. That took such leaders fr
 ## The limit
 
 With allowances of 2, a limit of 0.75 took the wrong sets of a line with 60% of the patients from 35 to 6%, and 0.6 leaves 30%.
-But 0.75 took the single suggestions under confounding by line from 70 to 40%, and lies above the reach of Simpson's paradox at 8 to 2, which is 0.74. So that case stays open.
+But 0.75 took the single suggestions under confounding by line from 70 to 40%, and lies above the reach of Simpson's paradox at 8 to 2, which is 0.74. So that case stayed open until [a test for a single stratum](single-stratum-therapies.md).
 
 ## Cost
 

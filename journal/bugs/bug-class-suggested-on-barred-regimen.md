@@ -7,3 +7,5 @@
 - **Test.** `TestClassIsNotSuggestedOnABarredRegimen`. The earlier expected-failure test ran under method 3, which has no objections, so no fix could have changed it.
 - **A regression.** After an EGFR inhibitor and with C797S, platinum escalated for `osimertinib + platinum + pemetrexed`, although packets report that partner and none had it. The drug was taken as unreported because the regimen continues it, which its class does not.
   Only a class that may itself be continued now hides a regimen. `TestPageAndTerminalShowTheSameAnswer` found it, and shows the fix.
+- **Why an unused regimen still escalates.** A consultation's query by regimen cannot excuse the class. It has no row for under 5 courses or for those of one site, it lacks the sites that record no regimens, and the saved escalation by class has no leading set to show.
+  FOLFOX and FOLFOXIRI also add the same partners and combinations to a packet by class.

@@ -44,3 +44,15 @@ func TestConsultationOfAnEarlierReleaseKeepsItsBroaderAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The previous release showed the classes here. The choice of the level is not saved, and an upgraded network also asks
+// by method 4 until its version is raised, so a read cannot tell such a consultation from a new one that must withhold the class.
+func TestKnownIssueEarlierConsultationLosesItsSuggestionByClass(t *testing.T) {
+	method := map[string]any{"version": float64(suggestion.MethodVersion4)}
+	classes := &client.Answer{Method: method, LeadingSet: []string{"taxane"}, Ranking: []client.RankedTherapy{{Therapy: "taxane", PatientCount: 40}}}
+	regimens := &client.Answer{Method: method, Unranked: []client.RankedTherapy{
+		{Therapy: "docetaxel + abiraterone", Drugs: []string{"docetaxel", "abiraterone"}, Reason: "failed", PatientCount: 30},
+		{Therapy: "docetaxel", Drugs: []string{"docetaxel"}, Reason: "no_clear_benefit", PatientCount: 10},
+	}}
+	require.KnownIssue(t, prefersRegimens(regimens, classes), false, true)
+}

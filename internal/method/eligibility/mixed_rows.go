@@ -75,12 +75,6 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 	}
 }
 
-// reportedDrug is the drug of a barred therapy. Unless mayBeContinued is set, the method unranks each therapy that has it as a partner.
-type reportedDrug struct {
-	drug.Drug
-	mayBeContinued bool
-}
-
 // restrictHiddenRegimens finds the listed regimens that are barred for p by a drug that is no barred one of therapies, so that no packet reports it
 // as a partner. Each therapy with a drug of such a regimen gets an objection, because any share of its courses can be of that regimen.
 func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *patient) {
@@ -88,11 +82,13 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 		return
 	}
 	rows := therapies[0].RegimenLists.ListRegimens(p.GetPatientCancerType())
-	var barredDrugs []reportedDrug
+	var barredDrugs []drug.Drug
 	for index := range therapies {
-		if drugs := therapies[index].listDrugs(); len(drugs) == 1 && assessments[index].Standing.IsBarred() {
-			isContinuedBy := func(other Assessment) bool { return other.ContinuedPartners>>index&1 == 1 }
-			barredDrugs = append(barredDrugs, reportedDrug{drugs[0], assessments[index].IsBackbone || slices.ContainsFunc(assessments, isContinuedBy)})
+		// The method unranks each therapy that has a barred one as its partner, unless that one may be continued.
+		isContinuedBy := func(other Assessment) bool { return other.ContinuedPartners>>index&1 == 1 }
+		isReported := assessments[index].Standing.IsBarred() && !assessments[index].IsBackbone && !slices.ContainsFunc(assessments, isContinuedBy)
+		if drugs := therapies[index].listDrugs(); len(drugs) == 1 && isReported {
+			barredDrugs = append(barredDrugs, drugs[0])
 		}
 	}
 	// A regimen has several classes, and its assessment is the costly part.
@@ -125,12 +121,9 @@ func listRegimensWith(drugOrClass drug.Drug, rows []Therapy) (regimens []*Therap
 }
 
 // describeHiddenBar returns the note of the regimen t if it is barred for p alone, and by none of reportedDrugs. Otherwise it returns "".
-func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []reportedDrug) string {
+func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []drug.Drug) string {
 	isReported := func(c component) bool {
-		e := evaluation{component: c, therapy: t, patient: p}
-		return slices.ContainsFunc(reportedDrugs, func(d reportedDrug) bool {
-			return canBe(d.Drug, c.members[0]) && (!d.mayBeContinued || !e.isBackbone())
-		})
+		return slices.ContainsFunc(reportedDrugs, func(d drug.Drug) bool { return canBe(d, c.members[0]) })
 	}
 	// restrictMixedRow deals with the rows of one term.
 	if len(t.Slots) < 2 || !slices.ContainsFunc(t.listComponents(), p.canBar) || slices.ContainsFunc(t.listComponents(), isReported) {
@@ -140,11 +133,18 @@ func (t *Therapy) describeHiddenBar(p *patient, reportedDrugs []reportedDrug) st
 	if !assessment.Standing.IsBarred() {
 		return ""
 	}
-	// The counted patients can have had a target that is not matched.
-	if counted := assessRegimen(t.evaluateComponents(p.getCohort())).Standing; !counted.IsRankable() && counted != StandingOffTarget {
+	// The counted patients can have had a target that is not matched, or a drug against a negative predictor, unless they are resistant to it.
+	counted := assessRegimen(t.evaluateComponents(p.getCohort())).Standing
+	isGivenOffLabel := counted == StandingNegativePredictor && assessment.Standing == StandingFailed && !slices.ContainsFunc(t.listComponents(), p.getCohort().isResistantTo)
+	if !counted.IsRankable() && counted != StandingOffTarget && !isGivenOffLabel {
 		return ""
 	}
 	return assessment.Note
+}
+
+// isResistantTo reports whether a finding of p is a known cause of resistance to a drug of c.
+func (p *patient) isResistantTo(c component) bool {
+	return slices.ContainsFunc(c.resistances, func(r boundRule) bool { return slices.ContainsFunc(p.findings, r.namesFinding) })
 }
 
 // canBar reports whether a failure or a condition of p concerns c. It is much faster than an assessment.

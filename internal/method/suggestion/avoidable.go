@@ -6,30 +6,35 @@ import (
 	"tolvera.example/oncopool/internal/method/document"
 )
 
-// avoidObjections returns the leading set, and the therapies that its selection has left out. If the set has a member with IsAvoidable, it
-// is replaced by the set without all such therapies, provided that the first of that one is a member too, or is the
-// standard for a finding in place of a targeted leader. It then suits under either reading.
+// avoidObjections returns the leading set, and the therapies that its selection has left out. It selects again without the
+// targeted therapies with IsAvoidable, and then without all such, each time only if the set has one of them.
 func (r *rules) avoidObjections() (c choice, omitted document.TherapySet) {
 	c.Selection = r.chooseLeadingSet(0)
+	var avoidable document.TherapySet
 	for therapy := range r.Assessments {
-		omitted.AddIf(therapy, r.Assessments[therapy].IsAvoidable)
+		avoidable.AddIf(therapy, r.Assessments[therapy].IsAvoidable)
 	}
-	if !slices.ContainsFunc(c.Therapies, omitted.Contains) {
-		return c, 0
+	for step, excluded := range [...]document.TherapySet{avoidable & r.targeted, avoidable} {
+		if !slices.ContainsFunc(c.Therapies, excluded.Contains) {
+			continue
+		}
+		alternative := r.chooseLeadingSet(excluded)
+		index := slices.IndexFunc(alternative.Therapies, func(therapy int) bool { return !avoidable.Contains(therapy) })
+		if index < 0 {
+			continue
+		}
+		// A replacement must suit under either reading. So it was a member before, or is the standard for
+		// a finding in place of a targeted leader. The untargeted therapies with IsAvoidable compete with that standard.
+		replacement := alternative.Therapies[index]
+		isStandard := step == 0 && excluded.Contains(c.Therapies[0]) && r.Assessments[replacement].RequiredFor != ""
+		if isStandard || slices.Contains(c.Therapies, replacement) {
+			for _, therapy := range c.Therapies {
+				c.avoided.AddIf(therapy, excluded.Contains(therapy))
+			}
+			c.Selection, omitted = alternative, excluded
+		}
 	}
-	alternative := choice{Selection: r.chooseLeadingSet(omitted)}
-	if len(alternative.Therapies) == 0 {
-		return c, 0
-	}
-	first := alternative.Therapies[0]
-	isStandard := (r.targeted & omitted).Contains(c.Therapies[0]) && r.Assessments[first].RequiredFor != ""
-	if !isStandard && !slices.Contains(c.Therapies, first) {
-		return c, 0
-	}
-	for _, therapy := range c.Therapies {
-		alternative.avoided.AddIf(therapy, omitted.Contains(therapy))
-	}
-	return alternative, omitted
+	return c, omitted
 }
 
 // listAvoidedNotes returns a sentence for each therapy of avoided.

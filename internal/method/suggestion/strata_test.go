@@ -72,6 +72,19 @@ func TestStandardReplacesAnAvoidableTargetedLeader(t *testing.T) {
 	require.Equal(t, summarize(decide("response", assessmentsByName{"a": avoidable, "b": standard}, sites)), "no_clear_benefit")
 }
 
+func TestAvoidableRivalCompetesWithTheStandard(t *testing.T) {
+	assessments := assessmentsByName{
+		"a": {Standing: standingTargeted, Objection: "it was adjuvant", IsAvoidable: true},
+		"b": {Standing: standingTargeted, RequiredFor: "EGFR"},
+		"c": {Standing: standingEligible, Objection: "it was adjuvant", IsAvoidable: true},
+	}
+	require.Equal(t, summarize(decide("response", assessments, newDistinct(20, "a 36/40, b 12/40, c 28/40, d 2/%d"))), "no_clear_benefit")
+	require.Equal(t, summarize(decide("response", assessments, newDistinct(20, "a 36/40, b 24/40, c 12/%d"))), "b")
+	d := decide("response", assessments, newDistinct(20, "a 36/40, b 20/40, c 21/40, d 2/%d"))
+	require.Equal(t, summarize(d), "b")
+	require.Equal(t, strings.Count(d.headline, "may be as good or better"), 2)
+}
+
 // Sites that give a more often also have more patients in its stage.
 func TestLeadInOneStageIsBoundAtSitesOfUnequalCaseMix(t *testing.T) {
 	for _, otherCount := range []int{24, 44} {

@@ -90,16 +90,16 @@ def can_bar(patient: Patient, component: Component) -> bool:
     return patient.has_failed_class(component.drug_class) or any(map(patient.meets, predictors))
 
 
-def describe_hidden_bar(regimen: Therapy, patient: Patient, reported: dict[Drug, bool]) -> str:
-    """Return the note of a regimen that is barred for patient alone, and by no drug of reported, whose values tell whether it may be continued."""
+def describe_hidden_bar(regimen: Therapy, patient: Patient, reported: list[Drug]) -> str:
+    """Return the note of a regimen that is barred for patient alone, and by no drug of reported."""
     if len(regimen.components) < 2 or not any(can_bar(patient, component) for component in regimen.components):
         return ""
-    row = Row(regimen, patient)
-    for e in row.evaluations:
-        if any(can_be(drug, e.component.members[0]) and not (may_be_continued and e.is_backbone()) for drug, may_be_continued in reported.items()):
-            return ""
-    counted = Row(regimen, patient.cohort).assessment
-    return row.assessment.note if row.assessment.is_barred and (counted.is_rankable or counted.standing == "off_target") else ""
+    if any(can_be(drug, component.members[0]) for component in regimen.components for drug in reported):
+        return ""
+    own, counted = Row(regimen, patient).assessment, Row(regimen, patient.cohort).assessment
+    is_resistant = any(rule.names_any(patient.cohort.findings) for component in regimen.components for rule in component.resistances)
+    is_given_off_label = counted.standing == "negative_predictor" and own.standing == "failed" and not is_resistant
+    return own.note if own.is_barred and (counted.is_rankable or counted.standing == "off_target" or is_given_off_label) else ""
 
 
 def restrict_hidden_regimens(rows: list[Row], patient: Patient) -> None:
@@ -107,7 +107,7 @@ def restrict_hidden_regimens(rows: list[Row], patient: Patient) -> None:
     if not (patient.failed_drugs or patient.qualifiers or patient.context):
         return
     continued = {name for row in rows for name in row.assessment.continued_partners}
-    reported = {row.therapy.drugs[0]: row.assessment.is_backbone or row.therapy.name in continued for row in rows if row.assessment.is_barred}
+    reported = [row.therapy.drugs[0] for row in rows if row.assessment.is_barred and not row.assessment.is_backbone and row.therapy.name not in continued]
     barred = {regimen: note for regimen in find_regimen_list(patient.cancer_type).regimens if (note := describe_hidden_bar(regimen, patient, reported))}
     for row in rows:
         if row.assessment.can_rank and not row.assessment.objection and (regimen := find_first(barred, lambda other: other.has_drug([row.therapy.name]))):

@@ -213,11 +213,14 @@ class DecisionVersion5(Decision):
         """Set strata_veto if no set covers the strata."""
         selection, omitted = self.select_among_others(partners, set()), set()
         avoidable = {t.index for t in self.therapies if t.avoidable}
-        if not avoidable.isdisjoint(selection.members):
-            alternative = self.select_among_others(partners, avoidable)
-            is_targeted = selection.members[0] in self.targeted & avoidable
-            if any(t in selection.members or is_targeted and self.therapies[t].required_for for t in alternative.members[:1]):
-                selection, omitted, self.avoided = alternative, avoidable, avoidable.intersection(selection.members)
+        for step, excluded in enumerate((avoidable & self.targeted, avoidable)):
+            if excluded.isdisjoint(selection.members):
+                continue
+            alternative = self.select_among_others(partners, excluded)
+            first = next((t for t in alternative.members if t not in avoidable), None)
+            is_targeted = step == 0 and selection.members[0] in excluded
+            if first is not None and (first in selection.members or is_targeted and self.therapies[first].required_for):
+                selection, omitted, self.avoided = alternative, excluded, self.avoided | excluded.intersection(selection.members)
         profile = self.evidence.document["profile"]
         reach, confined = ({}, set()) if profile.get("stage") and profile.get("line") else self.compute_reaches()
         self.bound = {t for t in confined if t not in self.targeted and not self.therapies[t].required_for}
