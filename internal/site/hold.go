@@ -73,6 +73,9 @@ func (s *site) endHold(ctx context.Context) error {
 		if isEnded {
 			break
 		}
+		if heldAt := s.heldAt.Load(); heldAt != nil && time.Since(*heldAt) > workerDeferralTimeout { // The import may be suspended.
+			s.ledger.ExpireHold()
+		}
 		s.ledger.RetryBlocked()
 	}
 	return nil

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -125,4 +127,22 @@ func TestStatusCountsTheReleasesOfTheLedger(t *testing.T) {
 			t.Errorf("after group %d the status has %d releases and the ledger %d", group, count, len(sent.IDs))
 		}
 	}
+}
+
+func TestSiteIsMissingAfterAHoldExceedsItsTimeout(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40, 40))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	hold := require.Value(require.Value(versions.ReadSentReleases(t.Context(), n.cfg)).HoldReleases(t.Context(), n.cfg, control.VersionName{}))
+	defer hold.Close()
+	s.site.heldAt.Store(new(time.Now().Add(-workerDeferralTimeout)))
+	require.WaitUntil(t, testTimeout, "the site is missing without a deferral", func() bool {
+		previousCount := n.deferralCount.Load()
+		return n.askProfile(getGroupKey(1)).State == evidence.Missing && n.deferralCount.Load() == previousCount
+	})
+	n.expectPatientCount(getGroupKey(0), 40)
+	require.NoError(t, hold.Close())
+	require.WaitUntil(t, testTimeout, "the site sends the packet", func() bool { return n.askProfile(getGroupKey(1)).State == evidence.Included })
 }

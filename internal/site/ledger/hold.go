@@ -12,6 +12,13 @@ func (l *Ledger) HoldReleases(expectedCount int) bool {
 	return true
 }
 
+// ExpireHold makes first releases Unavailable until the current hold ends.
+func (l *Ledger) ExpireHold() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isHoldExpired = l.isHeld
+}
+
 // CountReleases returns the number that HoldReleases expects.
 func (l *Ledger) CountReleases() int {
 	l.mutex.Lock()
@@ -25,7 +32,7 @@ func (l *Ledger) countReleasesLocked() int { return len(l.history.released) + le
 func (l *Ledger) ResumeReleases() {
 	l.mutex.Lock()
 	blocked := l.blocked
-	l.isHeld, l.blocked = false, nil
+	l.isHeld, l.isHoldExpired, l.blocked = false, false, nil
 	l.pendingCount -= len(blocked)
 	l.mutex.Unlock()
 	for _, charge := range blocked {

@@ -151,7 +151,7 @@ type Ledger struct {
 	proposedRequesters []requesterList
 	// isRequesterSwapDue makes the next Reserve swap, to fit TopRequesters to the totals and the share.
 	isRequesterSwapDue                bool
-	isHeld                            bool
+	isHeld, isHoldExpired             bool
 	followsClose, lacksStoredSpending bool
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
@@ -255,6 +255,8 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		l.uncommitted[charge.ID] = append(waiters, charge)
 		l.pendingCount++
 		return false
+	case l.isHoldExpired:
+		charge.outcome = Unavailable
 	case l.isHeld:
 		l.blocked = append(l.blocked, charge)
 		l.pendingCount++
