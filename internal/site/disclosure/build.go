@@ -126,6 +126,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 			return nil, err
 		}
 		d.previousSource = input.Previous.getSource(d.state, input.Definition)
+		d.stored.addWithdrawnSignatures(d.previousSource, &input) // After a restore, no rebuild may have applied a withdrawal yet.
 		// Without the earlier names, therapies get their ids by index, as in format 2.
 		d.previousTable = input.Previous.stored.getNamedTable(input.Definition)
 	}
@@ -213,12 +214,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 		return nil, ErrUnknownTherapies
 	}
 	state.source = input.Previous.getSource(state, input.Definition)
-	fingerprinter := newFingerprinter(input.Key, input.Definition)
-	for pseudonym, courses := range state.source.ListPatients() {
-		if stored.isWithdrawn(pseudonym) {
-			stored.WithdrawnSignatures[pseudonym] = fingerprinter.computeFingerprint(courses)
-		}
-	}
+	stored.addWithdrawnSignatures(state.source, &input)
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
 	if state.source.DependentTerms.Readings.NamesDigest == "" {
 		state.source.DependentTerms.Unrecorded = updateUnrecordedImport(state.source, &input)

@@ -6,6 +6,19 @@ import (
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
+// addWithdrawnSignatures records the fingerprint of each withdrawn patient who still has courses in source, that of input.Previous.
+func (s *storedVersion) addWithdrawnSignatures(source *cohort.Source, input *BuildInput) {
+	if slices.Equal(s.Withdrawn, input.Previous.stored.Withdrawn) {
+		return
+	}
+	fingerprinter := newFingerprinter(input.Key, input.Definition)
+	for pseudonym, courses := range source.ListPatients() {
+		if s.isWithdrawn(pseudonym) {
+			s.WithdrawnSignatures[pseudonym] = fingerprinter.computeFingerprint(courses)
+		}
+	}
+}
+
 // excludeWithdrawn returns the courses without the withdrawn patients, and updates their fingerprints.
 func (m *patientMatcher) excludeWithdrawn() []cohort.Course {
 	s := m.stored

@@ -228,7 +228,8 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	if previous != nil {
 		previous.DropTallies()
 	}
-	if !head.IsDescendantOf(current.Imported) { // That version has sent no packet, so this import replaces it without a loss.
+	isImportLost := !head.IsDescendantOf(current.Imported)
+	if isImportLost { // That version has sent no packet, so the guard loses nothing when this import replaces it.
 		head.Lineage = append(head.Lineage, current.Imported)
 	}
 	input := versions.newBuildInput(&head, previous, current.ComputeRules(versions.cfg), current.Withdrawn)
@@ -262,7 +263,7 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	if err := checkWithdrawnIdentities(draft.Identities); err != nil && !options.ConfirmRekeyedIDs {
 		return report, err
 	}
-	if (isHeadLost || previous == nil) && report.WithdrawnCount < current.ExportedWithdrawnCount && !options.ConfirmRekeyedIDs {
+	if (isHeadLost || isImportLost || previous == nil) && report.WithdrawnCount < current.ExportedWithdrawnCount && !options.ConfirmRekeyedIDs {
 		return report, fmt.Errorf("%w: the last export had %d withdrawn patients and this one has %d, and the site has lost the records by which it would recognize the others. "+
 			"Run `oncopool site withdraw --allow-unknown` for their new ids; pass --confirm-rekeyed-ids if they have left the export",
 			ErrRekeyedIDs, current.ExportedWithdrawnCount, report.WithdrawnCount)

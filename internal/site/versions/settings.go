@@ -50,7 +50,11 @@ func (v *Store) checkImportParent(ctx context.Context, local control.Settings, r
 	}
 	stored, storeErr := readStored(ctx)
 	if storeErr == nil {
-		return stored.Published.Number > 0, head.CheckStoredSettings(stored, local)
+		// A withdrawal at a paused site changes neither the published version nor the import.
+		if err = head.CheckStoredSettings(stored, local); err == nil && len(control.MergeSettings(stored, local).Withdrawn) > len(local.Withdrawn) {
+			err = fmt.Errorf("this disk lacks a confirmed withdrawal; %w", ErrBehindStore)
+		}
+		return stored.Published.Number > 0, err
 	}
 	isRestored, err := durable.FileExists(filepath.Join(v.cfg.DataDir, datadir.RestoredFileName))
 	if isRestored {
