@@ -201,7 +201,7 @@ func (s *site) recoverSettings(ctx context.Context) error {
 		return err
 	}
 	s.settingsVersion = version
-	merged := control.MergeSettings(stored, s.settings)
+	merged := s.mergeStoredSettings(stored)
 	merged.RetainPolicy(s.cfg)
 	s.allowanceClock.Advance(&merged.Allowance, s.getUptime())
 	if err := errors.Join(s.pauseIfStateIsLost(&merged), s.checkDiskHistory(ctx, &stored, &merged)); err != nil {

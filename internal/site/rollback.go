@@ -18,6 +18,16 @@ func (s *site) getRestoreMarkerPath() string {
 	return filepath.Join(s.cfg.DataDir, datadir.RestoredFileName)
 }
 
+// mergeStoredSettings merges the store's copy of the settings with s.settings. A copy from before a restore that this
+// process has seen is older at any revision: the revisions fork if data_dir has also gone back.
+func (s *site) mergeStoredSettings(stored control.Settings) control.Settings {
+	local := s.settings
+	if s.isDiskCompared && stored.StoreRestoreID < local.StoreRestoreID {
+		local.Revision = max(local.Revision, stored.Revision+1)
+	}
+	return control.MergeSettings(stored, local)
+}
+
 // checkDiskHistory pauses the site in merged if data_dir is known to be old, and the store
 // has been restored since the site last wrote to it. stored is the store's copy of the settings.
 func (s *site) checkDiskHistory(ctx context.Context, stored, merged *control.Settings) error {

@@ -248,3 +248,69 @@ func TestRestoreInPlaceRepeatsTheRebuildsThatTheStoreLost(t *testing.T) {
 	s.waitUntilReady()
 	n.expectPatientCount(getGroupKey(0), 14)
 }
+
+func TestRunningSiteKeepsItsSettingsOverThoseOfAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	backupPath, restoreOlderStore := n.writeBackup(), n.copyStore()
+	for limit := range uint64(10) { // The abandoned history gets the higher revision.
+		n.sendCommand(control.Command{BudgetLimit: new(9000 + limit)})
+	}
+	restoreNewerStore := n.copyStore()
+	s.stop()
+	restoreOlderStore()
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).waitForProblem("Repeat the imports, withdrawals")
+	n.sendCommand(control.Command{Mode: control.ModeEnabled, BudgetLimit: new(uint64(500))})
+	restoreNewerStore()
+	require.Equal(t, n.sendCommand(control.Command{}).Budget.Limit, 500)
+}
+
+// formatDistinctPatient returns a row whose record no patient of formatCases has.
+func formatDistinctPatient(patientID string) string {
+	return patientID + ",LUAD,IV,1,platinum,CR,STK11:Q37*;KEAP1:G333C;SMARCA4:R1192C\n"
+}
+
+func TestImportAfterARestoreKnowsAWithdrawalFromAPause(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]error{"empty data_dir": versions.ErrBehindStore, "in place": versions.ErrRekeyedIDs} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, cases := newTestNetwork(t), formatCases(20)+formatDistinctPatient("mrn-1001")
+			n.importCases(cases)
+			s := n.startSite()
+			backupPath := n.writeBackup()
+			n.sendCommand(control.Command{Mode: control.ModePaused})
+			require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"mrn-1001"}, false))
+			if s.stop(); name != "in place" {
+				n.restoreSnapshot("")
+			}
+			require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+			_, err := n.tryImportWithBounds(s, cases+formatDistinctPatient("mrn-7345"))
+			require.ErrorContains(t, err, expected.Error())
+		})
+	}
+}
+
+func TestImportThatReplacesALostOneChecksItsWithdrawnPatients(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	backupPath := n.writeBackup()
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	n.importCases(formatCases(20) + formatDistinctPatient("mrn-1001"))
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"mrn-1001"}, false))
+	s.stop()
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).getBudget()
+	_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+	require.ErrorContains(t, err, "repeat that import")
+	_, err = n.tryImport(formatCases(20)+formatDistinctPatient("mrn-7345"), versions.ImportOptions{})
+	require.ErrorContains(t, err, versions.ErrRekeyedIDs.Error())
+	n.importCases(formatCases(20) + formatDistinctPatient("mrn-1001"))
+}
