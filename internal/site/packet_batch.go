@@ -68,9 +68,7 @@ func (r *responder) sendPackets(releases []*pendingRelease) {
 		// A withdrawal or a pause during the fsync also stops these packets.
 		complete := (*pendingRelease).repeatRequest
 		if r.current.Load().selectDefinition(cache.definitionID) == cache {
-			if r.recordReplays(cache, releases[:count]) {
-				r.auditLog.AwaitSync()
-			}
+			r.recordReplays(cache, releases[:count])
 			complete = (*pendingRelease).sendPacket
 		}
 		for _, p := range releases[:count] {
@@ -82,7 +80,7 @@ func (r *responder) sendPackets(releases []*pendingRelease) {
 }
 
 // recordReplays logs the parts to be sent that another request paid for. Those that it cannot log become ledger.Unavailable.
-func (r *responder) recordReplays(cache *replyCache, releases []*pendingRelease) bool {
+func (r *responder) recordReplays(cache *replyCache, releases []*pendingRelease) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	parts, replays := cache.scratch.pendingParts[:0], cache.scratch.replays[:0]
@@ -101,7 +99,7 @@ func (r *responder) recordReplays(cache *replyCache, releases []*pendingRelease)
 		}
 	}
 	if len(replays) == 0 {
-		return false
+		return
 	}
 	getRelease := func(index int) audit.Release { return parts[index].charge.Release }
 	for _, part := range parts[r.auditLog.RecordReplays(r.getTime(), replays, getRelease):] {
@@ -110,5 +108,4 @@ func (r *responder) recordReplays(cache *replyCache, releases []*pendingRelease)
 	clear(parts) // They would keep a replaced arena from being freed.
 	clear(replays)
 	cache.scratch.pendingParts, cache.scratch.replays = parts, replays
-	return true
 }

@@ -75,24 +75,18 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		r.prepareResults(cache, requests, results, now)
 	}
 	r.metrics.countResults(results)
-	// The goroutine that was woken last runs first. On one processor, a fast commit
-	// therefore ends before the stream's writer starts, and the round's replies share one write.
-	for index, result := range results {
-		if result.outcome == outcomeReleased {
-			r.chargeAndSend(r.selectWriter(writer, &requests[index], now), &requests[index], now, cache, result.entry)
-		}
-	}
-	for _, result := range results {
-		if result.outcome == outcomeReplayed {
-			r.auditLog.AwaitSync()
-			break
-		}
-	}
 	for index, result := range results {
 		if result.outcome == outcomeUnanswered {
 			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, unavailableMessage)
 		} else if result.outcome != outcomeReleased {
 			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, result.entry.getMessage())
+		}
+	}
+	// The goroutine that was woken last runs first. On one processor, a fast commit
+	// therefore ends before the stream's writer starts, and the round's replies share one write.
+	for index, result := range results {
+		if result.outcome == outcomeReleased {
+			r.chargeAndSend(r.selectWriter(writer, &requests[index], now), &requests[index], now, cache, result.entry)
 		}
 	}
 }

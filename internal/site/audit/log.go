@@ -60,7 +60,6 @@ type Replay struct {
 type Log struct {
 	runID       uint64
 	stagingPath string
-	group       syncGroup
 
 	flushMutex  sync.Mutex // guards the next four fields; taken before mutex
 	writer      segmentWriter
