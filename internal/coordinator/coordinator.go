@@ -56,6 +56,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		defer store.KeepWatermark(filepath.Join(settings.DataDir, storeclient.WatermarkFileName), runtime.Logger)()
 	}
 	parts := startServices(connectionContext, store, settings.RelayTuning, runtime)
+	store.SetSiteMessageCounter(parts.relay.GetSiteMessageCount)
 	parts.receipts = receipts.Start(connectionContext, store, runtime.Logger)
 	if settings.DataDir != "" {
 		parts.relay.GetHolder().CacheDirectory = filepath.Join(settings.DataDir, "catalogs")

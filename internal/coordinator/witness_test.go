@@ -16,7 +16,7 @@ type storeWitness struct {
 func (w *storeWitness) recordResponse(name string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.RecordResponse(name)
+	w.RecordResponse(name, false)
 }
 
 // witnessingStore is a store of one node, whose probes reach every coordinator that is neither killed nor paused.

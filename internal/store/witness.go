@@ -48,7 +48,7 @@ func (w *coordinatorWitness) addConn(conn *transport.Conn) {
 	name := conn.Peer().Name
 	open := slices.DeleteFunc(w.connsByName[name], func(other *transport.Conn) bool { return other.Err() != nil })
 	w.connsByName[name] = append(open, conn)
-	w.witness.RecordResponse(name)
+	w.witness.RecordConnection(name)
 }
 
 func (w *coordinatorWitness) listSilent(names []string, now time.Duration) []string {
@@ -74,7 +74,7 @@ func (w *coordinatorWitness) sendProbe(conn *transport.Conn) {
 		if err == nil || errors.As(err, &remoteError) {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
-			w.witness.RecordResponse(conn.Peer().Name)
+			w.witness.RecordResponse(conn.Peer().Name, err == nil)
 		}
 	})
 }

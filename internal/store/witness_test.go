@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,11 @@ func TestNodesWitnessWhichCoordinatorsAreSilent(t *testing.T) {
 	waitForReports("absent")
 	stopRelay()
 	waitForReports("absent", "relay")
-	connect(t.Context(), "relay")
+	restarted := connect(t.Context(), "relay")
+	waitForReports("absent")
+	var messageCount atomic.Uint64
+	restarted.SetSiteMessageCounter(messageCount.Load)
+	waitForReports("absent", "relay unattached")
+	messageCount.Add(1)
 	waitForReports("absent")
 }

@@ -142,7 +142,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) *sur
 		case !wasOffline:
 		case m.mayHideReturn(site, q.startedAt, now):
 			state = siteUnknown
-		case site.mayHaveReturnedBefore(q.startedAt, now):
+		case site.mayHaveReturnedBefore(q.startedAt, now) && !q.isStillSilent(index, now):
 			state = m.observeSite(site, now)
 		case now >= storeReturnedAt+offlineDelay:
 			q.setMissing(index, evidence.ReasonOffline)

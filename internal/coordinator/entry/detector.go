@@ -66,8 +66,10 @@ type peerTracker struct {
 	aliveAt time.Duration
 	// respondedAt is the time of the last response on an earlier connection.
 	respondedAt time.Duration
-	// downAt is the last poll in the state peerDown, or 0 from one in the state peerResponding on.
+	// downAt is the last poll in the state peerDown. It is 0 once the coordinator responds, or may serve a site for the witnesses.
 	downAt time.Duration
+	// isRedialed is set if the entry has dialed it again since downAt.
+	isRedialed bool
 }
 
 // getResponseTime returns the time of the last response or presence, or 0.
@@ -197,7 +199,7 @@ func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string,
 		case state == peerResponding:
 			respondingCount, peer.downAt = respondingCount+1, 0
 		case state == peerDown:
-			peer.downAt = now
+			peer.downAt, peer.isRedialed = now, false
 		case m.witnesses.HasQuorum(now):
 			peer.aliveAt = now - maxVerdictDelay
 		}
@@ -218,8 +220,24 @@ func (m *Machine) Poll(sites *roster.Roster, now time.Duration) (names []string,
 }
 
 // AddWitnessReport takes a response to the call that the Poll at askedAt asked for.
-func (m *Machine) AddWitnessReport(report liveness.Report, askedAt time.Duration) {
+// It returns the coordinators that have returned and that the entry does not hear. The owner dials those again at once.
+func (m *Machine) AddWitnessReport(report liveness.Report, askedAt time.Duration) (returnedNames []string) {
 	m.witnesses.Add(report, askedAt)
+	for _, peer := range m.peers {
+		// A connection that has resumed counts as silent until the next poll.
+		if peer.downAt == 0 || peer.getResponseTime() > peer.downAt || !m.witnesses.HasQuorum(askedAt) {
+			continue
+		}
+		// A poll has found the coordinator alive. An unattached one is dialed only then, which gives the link's own dial time to succeed.
+		isAlive := askedAt > peer.downAt
+		if !m.witnesses.IsDownOrUnattached(peer.name, askedAt) {
+			peer.downAt, isAlive = 0, true
+		}
+		if isConnecting := peer.conn != nil && peer.conn.presence == nil; isAlive && !isConnecting && !peer.isRedialed {
+			peer.isRedialed, returnedNames = true, append(returnedNames, peer.name)
+		}
+	}
+	return returnedNames
 }
 
 func (m *Machine) hasSlowQuery(now time.Duration) bool {

@@ -105,7 +105,7 @@ func Start(ctx context.Context, options Options) *Entry {
 func (e *Entry) pollDetector(now time.Duration) {
 	if names, shouldAsk := e.machine.Poll(e.Mirror.GetRoster(), now); shouldAsk {
 		e.Witnesses.AskWitnesses(names, func(report liveness.Report) {
-			e.runLocked(func(time.Duration) { e.machine.AddWitnessReport(report, now) })
+			e.Mesh.Reconnect(callMachine(e, func(time.Duration) []string { return e.machine.AddWitnessReport(report, now) }))
 		})
 	}
 }

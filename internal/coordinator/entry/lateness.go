@@ -83,6 +83,21 @@ func (q *Query) hasObservedTimeout(siteIndex int) bool {
 	return false
 }
 
+// isStillSilent reports whether an offline site has ignored the request of q from a relay of its region. The working stream in
+// that relay's presence is then from before the outage.
+func (q *Query) isStillSilent(siteIndex int, now time.Duration) bool {
+	site := q.routes.streams[siteIndex]
+	if now < site.hiddenUntil || now >= site.offlineUntil {
+		return false
+	}
+	for sent, status := range q.listRequests(siteIndex) {
+		if sent.relay.Region == site.region && (status == wire.ItemLate || status == wire.ItemSuspected) {
+			return true
+		}
+	}
+	return false
+}
+
 // isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or they are known to
 // have no stream. The stream to the backup region crosses the path that may have delayed their reports.
 func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, now time.Duration) bool {

@@ -172,7 +172,7 @@ func (n *Node) updateLinks() {
 				link = obsolete[index]
 				obsolete = slices.Delete(obsolete, index, index+1)
 			} else {
-				link.Link = n.StartLink(peer, func(conn Conn) transport.Handler { return n.acceptDialed(link.linkKey, conn) })
+				n.startLink(link)
 			}
 			n.links = append(n.links, link)
 		}
@@ -180,6 +180,10 @@ func (n *Node) updateLinks() {
 	for _, link := range obsolete {
 		link.Stop()
 	}
+}
+
+func (n *Node) startLink(link *ownedLink) {
+	link.Link = n.StartLink(link.Peer, func(conn Conn) transport.Handler { return n.acceptDialed(link.linkKey, conn) })
 }
 
 // listPurposes always connects a region's coordinators, which tells a restarted one the sites that it must expect.
@@ -231,6 +235,22 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 				handler.OnClose(cause)
 			}
 		},
+	}
+}
+
+// Reconnect replaces the links for gathers to the named coordinators. After a restart of the peer,
+// the previous connection or dial would end only with its next retransmission, which backs off exponentially.
+func (n *Node) Reconnect(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, link := range n.links {
+		if link.purpose == kindGathers && slices.Contains(names, link.Name) {
+			link.Stop()
+			n.startLink(link)
+		}
 	}
 }
 

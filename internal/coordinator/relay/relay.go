@@ -52,6 +52,8 @@ type Relay struct {
 	needsRecovery  atomic.Bool
 	recoverySignal chan struct{}
 
+	siteMessageCount atomic.Uint64
+
 	mutex   sync.Mutex
 	machine *Machine
 	// timer runs machine.Tick at timerAt.

@@ -50,6 +50,7 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				}
 				return nil
 			}
+			r.siteMessageCount.Add(1)
 			return r.machine.ReceiveFromSite(opened.stream, kind, payload, now)
 		},
 		OnCall: func(call transport.Call, payload []byte) {
@@ -66,6 +67,9 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				r.unlock()
 				call.Respond(nil)
 				return
+			}
+			if call.Kind == wire.KindAttach {
+				r.siteMessageCount.Add(1)
 			}
 			select {
 			case callSlots <- struct{}{}:
@@ -93,6 +97,9 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 		},
 	}
 }
+
+// GetSiteMessageCount counts the sites' calls to attach, and the messages on their streams. It does not block.
+func (r *Relay) GetSiteMessageCount() uint64 { return r.siteMessageCount.Load() }
 
 // serveSiteCall saves one catalog part at a time. More would queue on the connections to
 // the store until every call times out; see journal/catalog-loading.md.

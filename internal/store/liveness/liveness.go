@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// KindAsk is a call from a coordinator: the names of coordinators in CBOR, with the sorted names of the silent ones.
+	// KindAsk is a call from a coordinator: the names of coordinators in CBOR, with Report.SilentNames.
 	KindAsk = 80
-	// KindProbe is a call from a store node. Coordinators serve no calls of the store, so its response is a failure.
+	// KindProbe is a call from a store node. It succeeds while the coordinator is unattached: since this connection opened, no site has
+	// begun to attach to it or sent on a stream. Otherwise its response is a failure, as is that of a release which serves no calls of the store.
 	KindProbe = 81
 )
 
@@ -30,6 +31,8 @@ const (
 	maxCoordinatorCount = 4096
 	// ReportLifetime is how long a report counts, from the start of its call.
 	ReportLifetime = time.Second
+	// unattachedSuffix marks an unattached coordinator in a report. No name has a space, so an earlier release ignores that element.
+	unattachedSuffix = " unattached"
 )
 
 // Witness holds a store node's probes. The zero value is ready for use.
@@ -41,9 +44,11 @@ type probeState struct {
 	unansweredSince time.Duration
 	nextProbeAt     time.Duration
 	roundTrip       time.Duration
+	// isUnattached is that of the last response, unless the probes have paused since.
+	isUnattached bool
 }
 
-// ListSilent returns those of names that have ignored their probes, sorted. It calls sendProbe for each probe that is
+// ListSilent returns Report.SilentNames for names. It calls sendProbe for each probe that is
 // due. sendProbe returns the round trip of the coordinator's connections, or 0 without any, and must not block.
 func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(name string) time.Duration) []string {
 	if w.probesByName == nil || len(w.probesByName) > maxCoordinatorCount {
@@ -53,6 +58,7 @@ func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(n
 	for _, name := range names {
 		state := w.probesByName[name]
 		if now >= state.nextProbeAt {
+			state.isUnattached = state.isUnattached && now < state.nextProbeAt+ReportLifetime
 			if state.unansweredCount == 0 {
 				state.unansweredSince = now
 			}
@@ -62,17 +68,26 @@ func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(n
 		}
 		if state.unansweredCount >= minProbeCount && now-state.unansweredSince >= silenceTimeout+state.roundTrip {
 			silentNames = append(silentNames, name)
+		} else if state.isUnattached {
+			silentNames = append(silentNames, name+unattachedSuffix)
 		}
 	}
 	slices.Sort(silentNames)
 	return silentNames
 }
 
-// RecordResponse takes a response to a probe, or a new connection, of the named coordinator.
-func (w *Witness) RecordResponse(name string) {
+// RecordResponse takes the named coordinator's response to a probe.
+func (w *Witness) RecordResponse(name string, isUnattached bool) {
 	if state, isProbed := w.probesByName[name]; isProbed {
-		state.unansweredCount = 0
+		state.unansweredCount, state.isUnattached = 0, isUnattached
 		w.probesByName[name] = state
+	}
+}
+
+// RecordConnection takes a new connection of the named coordinator. One that owed a response counts as unattached until its next one.
+func (w *Witness) RecordConnection(name string) {
+	if w.probesByName[name].unansweredCount > 0 {
+		w.RecordResponse(name, true)
 	}
 }
 
@@ -80,8 +95,14 @@ func (w *Witness) RecordResponse(name string) {
 type Report struct {
 	// NodeIndex is below NodeCount, the size of the store.
 	NodeIndex, NodeCount int
-	// SilentNames is sorted. It is empty for a node that is no witness, which so never declares a coordinator down.
+	// SilentNames holds the names that have ignored their probes, and each unattached one with unattachedSuffix. It is sorted.
+	// It is empty for a node that is no witness, which so never declares a coordinator down.
 	SilentNames []string
+}
+
+func containsName(sortedNames []string, name string) bool {
+	_, isFound := slices.BinarySearch(sortedNames, name)
+	return isFound
 }
 
 // Asker calls the store nodes.
@@ -116,9 +137,13 @@ func (t *Tally) HasQuorum(now time.Duration) bool {
 
 // IsDown reports whether the current reports of a majority list the named coordinator as silent.
 func (t *Tally) IsDown(name string, now time.Duration) bool {
+	return t.hasMajority(now, func(silentNames []string) bool { return containsName(silentNames, name) })
+}
+
+// IsDownOrUnattached reports whether the current reports of a majority show that the named coordinator serves no site.
+func (t *Tally) IsDownOrUnattached(name string, now time.Duration) bool {
 	return t.hasMajority(now, func(silentNames []string) bool {
-		_, isSilent := slices.BinarySearch(silentNames, name)
-		return isSilent
+		return containsName(silentNames, name) || containsName(silentNames, name+unattachedSuffix)
 	})
 }
 

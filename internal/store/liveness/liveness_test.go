@@ -30,7 +30,7 @@ func TestManyAskersShareTheProbesOfASilentCoordinator(t *testing.T) {
 	if expected := int(time.Second / probeInterval); w.probeCount != expected {
 		t.Errorf("%d probes were sent, expected %d", w.probeCount, expected)
 	}
-	w.RecordResponse("relay")
+	w.RecordResponse("relay", false)
 	if w.isSilent(time.Second) {
 		t.Error("the coordinator is silent after its response")
 	}
@@ -64,4 +64,26 @@ func TestCoordinatorIsDownOnlyWhileAMajorityReportsIt(t *testing.T) {
 	if tally.IsDown("relay", 3) || !tally.HasQuorum(3) {
 		t.Error("expected the report of the latest call to end the verdict, and to keep the quorum")
 	}
+}
+
+func TestReturnedCoordinatorIsUnattachedUntilItRespondsOtherwise(t *testing.T) {
+	var w Witness
+	checkVerdicts := func(now time.Duration, isDown, isDownOrUnattached bool) {
+		t.Helper()
+		var tally Tally
+		tally.Add(Report{NodeCount: 1, SilentNames: w.ListSilent([]string{"relay"}, now, func(string) time.Duration { return 0 })}, now)
+		if tally.IsDown("relay", now) != isDown || tally.IsDownOrUnattached("relay", now) != isDownOrUnattached {
+			t.Errorf("the reports at %v are %v, expected isDown %t and isDownOrUnattached %t", now, tally.reports, isDown, isDownOrUnattached)
+		}
+	}
+	checkVerdicts(0, false, false)
+	checkVerdicts(250*time.Millisecond, false, false)
+	checkVerdicts(500*time.Millisecond, true, true)
+	w.RecordConnection("relay")
+	checkVerdicts(750*time.Millisecond, false, true)
+	w.RecordResponse("relay", false)
+	checkVerdicts(time.Second, false, false)
+	// A response from before a gap in the probes says nothing.
+	w.RecordResponse("relay", true)
+	checkVerdicts(time.Minute, false, false)
 }

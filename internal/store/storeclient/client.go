@@ -42,6 +42,8 @@ type Client struct {
 	// unverifiedWatermark is that of the previous run, until the store has been compared with it.
 	unverifiedWatermark atomic.Pointer[watermark]
 	latestDirectory     atomic.Pointer[kv.DirectoryRead]
+	// siteMessageCounter is nil until SetSiteMessageCounter.
+	siteMessageCounter atomic.Pointer[func() uint64]
 
 	chosen      chosenQueue
 	reporter    reporter
@@ -94,7 +96,7 @@ func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
 	conn.SetUserTimeout(userTimeout)
 	c.guard.requestCheck()
-	return transport.Handler{}, nil
+	return c.newProbeHandler(), nil
 }
 
 // releaseValue converts result, once it is known not to come from a rolled-back store.

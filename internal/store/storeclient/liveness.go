@@ -9,6 +9,24 @@ import (
 	"tolvera.example/oncopool/internal/store/liveness"
 )
 
+// SetSiteMessageCounter takes the count that decides a coordinator's responses to liveness.KindProbe. It starts at 0, and getCount must not block.
+func (c *Client) SetSiteMessageCounter(getCount func() uint64) { c.siteMessageCounter.Store(&getCount) }
+
+// newProbeHandler returns the handler of a new connection.
+func (c *Client) newProbeHandler() transport.Handler {
+	var initialCount uint64
+	if getCount := c.siteMessageCounter.Load(); getCount != nil {
+		initialCount = (*getCount)()
+	}
+	return transport.Handler{OnCall: func(call transport.Call, _ []byte) {
+		if getCount := c.siteMessageCounter.Load(); call.Kind == liveness.KindProbe && getCount != nil && (*getCount)() == initialCount {
+			call.Respond(nil)
+			return
+		}
+		call.Fail(errors.New("only the probe of an unattached coordinator succeeds"))
+	}}
+}
+
 // AskWitnesses implements liveness.Asker.
 func (c *Client) AskWitnesses(names []string, onReport func(liveness.Report)) {
 	links, request := c.ListLinks(), wire.Marshal(names)

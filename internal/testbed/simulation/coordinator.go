@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/liveness"
 )
@@ -168,6 +169,9 @@ func (c *coordinatorProcess) acceptSite(stream *siteStream) {
 		AddStream: func(incarnation uint64) error { return c.addStream(stream, incarnation) },
 	}
 	stream.service = siteCallServer(func(t *task, kind transport.Kind, payload []byte) (any, error) {
+		if kind == wire.KindAttach {
+			c.store.siteMessageCount++
+		}
 		c.relay.StartSiteCall(stream.peer.Name, c.getTime())
 		defer func() { c.relay.EndSiteCall(stream.peer.Name, c.getTime()) }()
 		if c.cluster.siteCallDelay > 0 {
@@ -177,6 +181,7 @@ func (c *coordinatorProcess) acceptSite(stream *siteStream) {
 	})
 	stream.handler = transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
+			c.store.siteMessageCount++
 			return c.relay.ReceiveFromSite(stream.state, kind, payload, c.getTime())
 		},
 		OnClose: func(error) {
@@ -238,7 +243,7 @@ func (c *coordinatorProcess) pollLiveness() {
 	if !c.mesh.HasRelayLinks() {
 		c.entry.Suspend(now)
 	} else if names, shouldAsk := c.entry.Poll(c.roster, now); shouldAsk {
-		c.store.AskWitnesses(names, func(report liveness.Report) { c.entry.AddWitnessReport(report, now) })
+		c.store.AskWitnesses(names, func(report liveness.Report) { c.mesh.Reconnect(c.entry.AddWitnessReport(report, now)) })
 	}
 }
 

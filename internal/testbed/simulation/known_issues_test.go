@@ -22,10 +22,10 @@ func TestFaultModelStarvedRegionCountsAsDown(t *testing.T) {
 	require.ErrorContains(t, violation, "escalates only for lack of healthy sites")
 }
 
-// Until the witnesses' verdict is certain, the entry cannot tell a failed path from a connection that is about to resume.
+// The entry learns of the return only from the witnesses' reports to its next poll.
 func TestKnownIssueResumedRegionBehindAFailedPathIsOffline(t *testing.T) {
 	t.Parallel()
-	require.KnownIssue(t, findLastNeedlessEscalation(t, findOutageKind("pause")) > 0, false, true)
+	require.KnownIssue(t, len(listNeedlessEscalations(t, findOutageKind("partition"))) > 0, false, true)
 }
 
 // The standby stream of a needed site goes to the third coordinator, so the healthy site has no route until it dials another.

@@ -162,9 +162,9 @@ func TestSiteThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
 	}
 }
 
-// findLastNeedlessEscalation returns the longest time after a region's return at which an entry
-// without a path to it saves an escalation, although another entry has figures, or 0.
-func findLastNeedlessEscalation(t *testing.T, kind outageKind) (delay time.Duration) {
+// listNeedlessEscalations returns the times after a region's return, in steps of 250 ms, at which an
+// entry without a path to it saves an escalation, although another entry has figures.
+func listNeedlessEscalations(t *testing.T, kind outageKind) (delays []time.Duration) {
 	const interval = 250 * time.Millisecond
 	c := newCluster(*firstSeed, datasetCount, datasetCount, nil)
 	o := &outage{cluster: c, kind: kind}
@@ -186,17 +186,17 @@ func findLastNeedlessEscalation(t *testing.T, kind outageKind) (delay time.Durat
 	require.Equal(t, hasFigures(controlResults[len(controlResults)-1]), true)
 	for index, result := range cutResults {
 		if result.err == nil && !hasFigures(result) && hasFigures(controlResults[index]) {
-			delay = time.Duration(index) * interval
+			delays = append(delays, time.Duration(index)*interval)
 		}
 	}
-	return delay
+	return delays
 }
 
 func TestRegionThatReturnsBehindAFailedPathIsNotOffline(t *testing.T) {
 	t.Parallel()
 	for _, kind := range outageKinds {
-		if delay := findLastNeedlessEscalation(t, kind); delay >= 2*time.Second {
-			t.Errorf("%s: an escalation was saved %v after the return, expected none from 2s on", kind.name, delay)
+		if delays := listNeedlessEscalations(t, kind); len(delays) > 2 || len(delays) > 0 && slices.Max(delays) >= 2*time.Second {
+			t.Errorf("%s: escalations were saved %v after the return, expected at most 2, and none from 2s on", kind.name, delays)
 		}
 	}
 }

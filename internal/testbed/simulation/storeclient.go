@@ -33,12 +33,18 @@ type storeClient struct {
 	// nextRound is nil, or has not been sent. It starts at nextRoundAt.
 	nextRound   *directoryRound
 	nextRoundAt time.Duration
+	// siteMessageCount is relay.Relay.GetSiteMessageCount.
+	siteMessageCount uint64
 }
 
 func newStoreClient(p *process, nodes []*storeNode) *storeClient {
 	client := &storeClient{process: p, vector: protocol.NewVector(len(nodes)), mirror: proposer.NewMirror(len(nodes)), bases: map[uint64][]byte{}}
 	for _, node := range nodes {
-		client.links = append(client.links, p.startLink(node.host, func(c *conn) { c.SetPacing(transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}) }))
+		client.links = append(client.links, p.startLink(node.host, func(c *conn) {
+			initialCount := client.siteMessageCount
+			c.service = probeServer(func() bool { return client.siteMessageCount == initialCount })
+			c.SetPacing(transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4})
+		}))
 	}
 	return client
 }

@@ -6,6 +6,9 @@ import (
 	"tolvera.example/oncopool/internal/store/liveness"
 )
 
+// probeServer is the service of a coordinator's connection to a store node.
+type probeServer func() (isUnattached bool)
+
 // AskWitnesses implements liveness.Asker.
 func (c *storeClient) AskWitnesses(names []string, onReport func(liveness.Report)) {
 	for index, node := range c.links {
@@ -21,14 +24,15 @@ func (c *storeClient) AskWitnesses(names []string, onReport func(liveness.Report
 
 func (s *storeProcess) acceptConn(opened *conn) {
 	opened.service = s
-	s.witness.RecordResponse(opened.peer.Name)
+	s.witness.RecordConnection(opened.peer.Name)
 }
 
 func (s *storeProcess) sendProbe(name string) (roundTrip time.Duration) {
 	for _, probed := range s.conns {
 		if probed.peer.Name == name {
 			roundTrip = probed.RoundTrip()
-			sendCall(probed, func(_ *conn, respond func(string)) { respond(name) }, s.witness.RecordResponse)
+			sendCall(probed, func(server *conn, respond func(bool)) { respond(server.service.(probeServer)()) },
+				func(isUnattached bool) { s.witness.RecordResponse(name, isUnattached) })
 		}
 	}
 	return roundTrip
