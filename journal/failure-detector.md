@@ -95,6 +95,8 @@ The real runs are few, and the second row's had bursts after every 100 queries b
 
 Two guesses were wrong. The removal of the half-second rule was not the cause. Nor was an idle entry that recovers from the store's outage and has seen no reply of the site yet:
 that can fail an attempt, but none of the recorded ones had that state, so the relays were not asked for their sites' last replies.
+`TestKnownIssueIdleEntryFailsQueriesAfterAStoreOutage` reproduces it. If no entry has had a query, the 503 is right: a partition that also hid the site leaves the same messages until TCP retransmits.
+Otherwise the relay knows better, but its presence has no time of a site's last reply. A closed stream is no evidence, because a long partition closes one too.
 
 ## Four findings of the fault checks
 
@@ -125,6 +127,18 @@ A version of the test gave those saves their own limits in every case, which was
 
 - Preparing again as soon as the entry learns of the vector helps only saves that have not sent their accept. Those already stay below 300 ms.
 - Nodes that have not restarted could take an accept of the earlier epoch. But they discard their promises when the vector changes, the finality of a 404 rests on that, and the earlier release refuses it. It needs a new protocol version and a new model.
+
+### The outage test at other seeds
+
+`TestOutageFailsNoQuery` passes at its default seed and, of the seeds 2 to 5, at none. No query fails at any of them. Of the 200 scenarios of those five seeds, 13 miss the p99 with two to five slow queries:
+
+| cause | scenarios | slowest query |
+|---|---|---|
+| the repeated saves above | 10 | 464 ms |
+| a query waits for the entry's connection to [a returned region](bugs/bug-returned-region-stays-offline.md) | 3 | 617 ms |
+
+A third repair of the first was rejected on paper: the nodes could announce the new vector, and finish the saves in flight before they adopt it. That needs a timer in every node and requests that wait for it,
+and a client that knows the new vector prepares again anyway. The test keeps its limits, so any change of the messages' timing can still fail it.
 
 ## At the peak, first attempt
 

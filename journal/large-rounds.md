@@ -47,7 +47,7 @@ Only the rows above were measured, so the gain of each change by itself is unkno
 - That admission had regressed, because 400 sites on 16 cores answered only 3,584 of 6,000 at 1,000/s. A repeat answered 4,804, with the cores 84% busy at 15 ms per query.
   In a run of 15 s, 123 calls failed, and the last 10 s had 3 misses. The cold start needs more than those cores; no earlier build was run beside it.
 
-## Hedges into a backlog (open)
+## Hedges into a backlog
 
 `TestRedundantRequestsDoNotOverloadSitesBelowTheirCapacity` failed in about 4% of its runs, and at the release in at least 1 of 30. In a trace, a site's second relay declined every copy,
 so no entry saw the backlog, and hedges filled the credit of all three streams.
@@ -59,7 +59,7 @@ so no entry saw the backlog, and hedges filled the credit of all three streams.
 | no hedge while both planned relays lack spare credit | 1 of 280 | yes |
 | no hedge while the second one does | 3 of 560 | no: it is no better, and withholds more hedges |
 
-The remaining failures were not traced. A relay cannot tell a hedge from a request that a query needs; a flag would let it withhold one as it does a second copy.
+The remaining failures came from [a backlog that the relay missed](bugs/bug-one-slow-site.md), which is fixed.
 
 ## Simulated growth
 

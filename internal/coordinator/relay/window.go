@@ -28,6 +28,9 @@ type requestWindow struct {
 	constantLatency time.Duration
 	// isDelayRepeated is set if constantLatency is that of an isolated request, and the site had its own delay before it too.
 	isDelayRepeated bool
+	// stepLatency is 0, or the latency after a step, from which no later one has differed by more than getDelayVariation.
+	// It may be the site's own delay, so the window allows it. Unlike constantLatency, it never makes the site late.
+	stepLatency time.Duration
 }
 
 func (w *requestWindow) getSize() uint64 {
@@ -44,12 +47,20 @@ func (w *requestWindow) recordReply(request *sentRequest, latency, previousLaten
 	if w.baseLatency == 0 || latency < w.baseLatency || request.isIsolated && w.isActive {
 		w.baseLatency = latency
 	}
-	if isStep := latency > previousLatency+minQueueingDelay && !w.isActive; isStep || request.isIsolated {
+	isStep := latency > previousLatency+minQueueingDelay && !w.isActive
+	if (latency - w.stepLatency).Abs() > getDelayVariation(min(latency, w.stepLatency)) {
+		w.stepLatency = 0
+	}
+	if isStep && w.stepLatency == 0 && getDelayVariation(latency) > 0 {
+		w.stepLatency = latency
+	}
+	if isStep || request.isIsolated {
 		w.constantLatency, w.isDelayRepeated = latency, request.isIsolated && w.hasOwnDelay()
 	} else if (latency - w.constantLatency).Abs() > latencyTolerance {
 		w.constantLatency = 0
 	}
-	ownLatency := max(w.baseLatency, w.constantLatency)
+	ownLatency := max(w.baseLatency, w.stepLatency)
+	ownLatency = max(ownLatency+getDelayVariation(ownLatency), w.constantLatency)
 	size := min(max(request.unacknowledgedCount*uint64(ownLatency+flow.MaxQueueingDelay)/uint64(latency), 1), maxWindowSize)
 	// A site answers a round in one write, which on a narrow link is a silence. The window therefore at most doubles in a round trip.
 	if w.isActive {
@@ -60,6 +71,15 @@ func (w *requestWindow) recordReply(request *sentRequest, latency, previousLaten
 	} else {
 		w.size, w.isActive = max(w.size, size), w.isActive && now < w.endsAt
 	}
+}
+
+// getDelayVariation returns by how much a site's own delay may exceed latency. It is 0 for a delay that
+// flow.MaxQueueingDelay covers, and for one that no reply in time can have.
+func getDelayVariation(latency time.Duration) time.Duration {
+	if latency < 2*flow.MaxQueueingDelay || latency >= gather.MaxDeadline {
+		return 0
+	}
+	return latency / 2
 }
 
 // hasOwnDelay reports whether the site takes gather.MinSiteTimeout for each reply, without a queue.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +65,65 @@ func TestKnownIssueFailedEntryTierFailsQueriesWithALateSite(t *testing.T) {
 		driver.sleep(2 * queryTimeout)
 	}))
 	require.KnownIssue(t, result.err != nil, false, true)
+}
+
+// The relay takes a delay that doubles for a queue, and withholds requests until an isolated one shows it to be the site's own.
+func TestKnownIssueWidelyVaryingDelayFailsQueries(t *testing.T) {
+	t.Parallel()
+	require.KnownIssue(t, summarizeLatency(listDelayedResponses(t, *outageRate, 400*time.Millisecond)).failureCount > 0, false, true)
+}
+
+// The site is paused, so the query should escalate. A burst that its entry refuses in part voids the site's timeout.
+func TestKnownIssueRefusalFailsAQueryThatWaitsForAFailedSite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 3, datasetCount, nil)
+	var result *response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		site, node := c.hospitals[0].node, c.findCoordinator("r001-c0")
+		site.hadFault = true
+		site.setPaused(true)
+		result = c.submitQuery(node, c.newQuery(rareIndex))
+		driver.sleep(200 * time.Millisecond)
+		node.extraMessageCost = 300 * time.Microsecond
+		for range 1000 {
+			c.submitQuery(node, c.newQuery(rareIndex))
+			driver.sleep(time.Millisecond)
+		}
+		node.extraMessageCost = 0
+		c.waitForResults(driver)
+	}))
+	require.KnownIssue(t, result.err != nil && strings.Contains(result.err.Error(), "refused other queries meanwhile"), false, true)
+}
+
+// The entry has seen no reply since the store's outage, which may have been a partition that still hides the site.
+func TestKnownIssueIdleEntryFailsQueriesAfterAStoreOutage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	idle := c.findCoordinator("r003-c0")
+	var idleResult, busyResult *response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		setStorePaused := func(isPaused bool) {
+			for _, node := range c.stores {
+				node.hadFault = true
+				node.setPaused(isPaused)
+			}
+		}
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		setStorePaused(true)
+		c.sendLoad(driver, *outageRate, 2*time.Second)
+		c.submitQuery(idle, c.newQuery(rareIndex))
+		c.sendLoad(driver, *outageRate, queryTimeout, idle)
+		setStorePaused(false)
+		c.sendLoad(driver, *outageRate, time.Second, idle)
+		busy := c.findCoordinator("r002-c0")
+		c.submitQuery(busy, c.newQuery(rareIndex))
+		driver.sleep(500 * time.Millisecond)
+		c.hospitals[0].node.hadFault = true
+		c.hospitals[0].node.killProcess()
+		idleResult, busyResult = c.submitQuery(idle, c.newQuery(rareIndex)), c.submitQuery(busy, c.newQuery(rareIndex))
+		c.waitForResults(driver)
+	}))
+	require.NoError(t, busyResult.err)
+	require.KnownIssue(t, idleResult.err != nil, false, true)
 }

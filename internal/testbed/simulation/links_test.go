@@ -106,6 +106,30 @@ func TestSiteWithAVariableDelayIsLate(t *testing.T) {
 	}
 }
 
+// listDelayedResponses returns the results of 10 s in which each reply of a needed site takes between minDelay and 400 ms more.
+func listDelayedResponses(t *testing.T, rate float64, minDelay time.Duration) (responses []*response) {
+	c := newCluster(*firstSeed, 3, datasetCount, nil)
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, rate, 4*time.Second)
+		for range 100 {
+			c.hospitals[0].node.extraDelay = (minDelay + c.drawDuration(400*time.Millisecond)) / 2
+			responses = append(responses, c.sendLoad(driver, rate, 100*time.Millisecond)...)
+		}
+		c.waitForResults(driver)
+	}))
+	return responses
+}
+
+// Each reply can arrive before the deadline, unless the relay takes the delay for a queue and withholds the request.
+func TestSiteWithAVariableDelayBelowTheDeadlineIsHeard(t *testing.T) {
+	for _, rate := range []float64{2, *outageRate, peakRate} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			requireNoFailure(t, listDelayedResponses(t, rate, 1200*time.Millisecond), 0)
+		})
+	}
+}
+
 // The path heals while the entry's last proof of the failure is still valid, and queries wait for the region.
 func TestHealedPathSavesNoEscalationForAReturnedSite(t *testing.T) {
 	for name, listHosts := range map[string]func(*cluster) []*host{
