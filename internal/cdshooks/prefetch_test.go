@@ -2,6 +2,7 @@ package cdshooks
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -309,6 +310,30 @@ func TestEachSearchAsksForALargePage(t *testing.T) {
 	for key, template := range buildTemplates(orderSelectHook) {
 		if !strings.HasSuffix(template, "&_count=2000") {
 			t.Errorf("the template %s of %s has no _count", template, key)
+		}
+	}
+}
+
+func TestCardSendsWhatARuleReadsOfAResult(t *testing.T) {
+	newTest := func(ageDayCount int, name, value string) fhir.Object {
+		return newNamedResult(ageDayCount, "local", name, value).With("id", fmt.Sprint(name[:2], ageDayCount))
+	}
+	breast, erlotinib := fhir.NewCancer("cancer", "Breast invasive ductal carcinoma"), newPastOrder(100, "erlotinib", "completed")
+	for name, test := range map[string]struct {
+		resources []fhir.Object
+		expected  string
+	}{
+		"triple-negative":   {[]fhir.Object{breast, newTest(9, "ER", "Negative"), newTest(9, "PR", "Negative"), newTest(9, "HER2 IHC", "0")}, "[ER:negative ERBB2:negative] []"},
+		"low CPS":           {[]fhir.Object{breast, newTest(9, "PD-L1 CPS", "2")}, "[] [cps under 10]"},
+		"later CPS":         {[]fhir.Object{breast, newTest(90, "PD-L1 CPS", "2"), newTest(9, "PD-L1 CPS", "20")}, "[] []"},
+		"absent resistance": {[]fhir.Object{lungCancer, erlotinib, newTest(9, "EGFR T790M", "Not detected")}, "[] [absence of t790m]"},
+		"before treatment":  {[]fhir.Object{lungCancer, erlotinib, newTest(120, "EGFR T790M", "Not detected")}, "[] []"},
+		"found as well":     {[]fhir.Object{lungCancer, erlotinib, newTest(20, "EGFR T790M", "Not detected"), newTest(9, "EGFR T790M", "Detected")}, "[EGFR:T790M] []"},
+		"name of a marker":  {[]fhir.Object{lungCancer, newTest(9, "dMMR", "Detected"), newTest(9, "Heart rate", "Positive")}, "[MMR:deficient] []"},
+	} {
+		text, sent := newFixture(t).submitCall(newCall("docetaxel", test.resources...))
+		if sent == nil || fmt.Sprint(sent.Biomarkers, sent.Qualifiers) != test.expected {
+			t.Errorf("%s: got the profile %#v and the card %s, expected %s", name, sent, text, test.expected)
 		}
 	}
 }

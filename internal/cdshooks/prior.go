@@ -18,6 +18,8 @@ const (
 	cycleDayCount = 28
 	// maxPauseDayCount is the longest time after its last dose for which a new order continues a drug.
 	maxPauseDayCount = 90
+	// maxDepotDayCount is the longest time that one injection of a GnRH analog lasts.
+	maxDepotDayCount = 182
 	// maxOrderDayCount is how long an open prescription lasts beside a later drug.
 	maxOrderDayCount = 365
 	// earlyRelapseDayCount is the period after an adjuvant drug in which a relapse suggests that it has failed.
@@ -71,12 +73,25 @@ func readHistory(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mappin
 		return cmp.Or(cmp.Compare(first.Start.First, second.Start.First), cmp.Compare(second.Kind, first.Kind))
 	})
 	exposures, relapses := map[string]*exposure{}, chart.ListRelapseDates(cancer)
+	hasOtherUse := func(dose mcode.Dose, given timeline.Drug) bool {
+		return !dose.IsForCancer && terms.MayHaveOtherUse(given, cancer.Type) || terms.DescribeOtherUse(given, cancer.Type, dose.Medication.Name) != ""
+	}
+	doses = slices.DeleteFunc(doses, func(dose mcode.Dose) bool {
+		treatsCancer := false
+		for _, given := range dose.Medication.Drugs {
+			if hasOtherUse(dose, given) {
+				h.omittedDrugs = append(h.omittedDrugs, describeDrug(given.Name, "it can have another use"))
+			} else {
+				treatsCancer = true
+			}
+		}
+		return !treatsCancer
+	})
 	for index, dose := range doses {
-		lastDay := estimateLastDay(dose, doses[index+1:], today)
+		lastDay := estimateLastDay(dose, doses[:index], doses[index+1:], today)
 		for _, given := range dose.Medication.Drugs {
 			switch {
-			case !dose.IsForCancer && terms.MayHaveOtherUse(given, cancer.Type) || terms.DescribeOtherUse(given, cancer.Type, dose.Medication.Name) != "":
-				h.omittedDrugs = append(h.omittedDrugs, describeDrug(given.Name, "it can have another use"))
+			case hasOtherUse(dose, given):
 			case given.Name == mapping.Other:
 				h.omittedDrugs = append(h.omittedDrugs, describeDrug(dose.Medication.Name, "it is none of the network's therapies"))
 			default:
@@ -157,11 +172,20 @@ func (h *history) checkDose(dose mcode.Dose) bool {
 }
 
 // estimateLastDay returns the last day of dose. An order is often never closed, so an open one ends with the start of
-// another regimen, and one for the clinic to administer ends with its last administration.
-func estimateLastDay(dose mcode.Dose, laterDoses []mcode.Dose, today timeline.Date) timeline.Date {
+// another regimen, and one for the clinic to administer ends with its last administration. The partners of a prescription start no regimen.
+func estimateLastDay(dose mcode.Dose, earlierDoses, laterDoses []mcode.Dose, today timeline.Date) timeline.Date {
 	lastDay := timeline.SelectLater(dose.Start, dose.End)
+	if dose.Kind == mcode.Administered && dose.Start.IsKnown && isDepot(dose.Medication.Drugs[0]) {
+		lastDay = timeline.SelectLater(lastDay, timeline.SelectEarlier(today, dose.Start.AddDays(maxDepotDayCount)))
+	}
 	if !dose.IsOngoing || !dose.Start.IsKnown {
 		return lastDay
+	}
+	isPartner := map[string]bool{} // by the key of a drug
+	for _, earlier := range earlierDoses {
+		key := earlier.Medication.Drugs[0].Key
+		isPartner[key] = isPartner[key] || !dose.IsStartEstimated && (dose.Start.IsAtOrBefore(earlier.Start.AddDays(cycleDayCount)) ||
+			isDepot(earlier.Medication.Drugs[0]) && dose.Start.IsAtOrBefore(earlier.Start.AddDays(maxDepotDayCount)))
 	}
 	end := today
 	if dose.SupplyDayCount > 0 {
@@ -172,11 +196,18 @@ func estimateLastDay(dose mcode.Dose, laterDoses []mcode.Dose, today timeline.Da
 		if !isOtherProduct(later) && later.Kind == mcode.Administered && dose.IsStartEstimated {
 			return lastDay
 		}
-		if isOtherProduct(later) && lastDay.AddDays(maxPauseDayCount).IsBefore(later.Start) && (dose.IsStartEstimated || lastDay.AddDays(maxOrderDayCount).IsBefore(today)) {
+		key := later.Medication.Drugs[0].Key
+		isPartner[key] = isPartner[key] || !dose.IsStartEstimated && later.Start.IsAtOrBefore(dose.Start.AddDays(cycleDayCount))
+		if isOtherProduct(later) && !isPartner[key] && lastDay.AddDays(maxPauseDayCount).IsBefore(later.Start) && (dose.IsStartEstimated || lastDay.AddDays(maxOrderDayCount).IsBefore(today)) {
 			return timeline.SelectEarlier(end, later.Start)
 		}
 	}
 	return end
+}
+
+// isDepot reports whether given is an injected GnRH analog.
+func isDepot(given timeline.Drug) bool {
+	return strings.HasSuffix(given.Key, "relin") || given.Key == "leuprolide" || given.Key == "degarelix"
 }
 
 // addDose requires the doses in order of their start.

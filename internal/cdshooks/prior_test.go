@@ -156,3 +156,25 @@ func TestUnrelatedDraftOrderReplacesNoPartner(t *testing.T) {
 		}
 	}
 }
+
+func TestContinuedRegimenIsNoPriorTherapy(t *testing.T) {
+	osimertinib := newPastOrder(400, "osimertinib", "active")
+	depots := slices.Concat(newCycles("goserelin", 182, 182), newCycles("goserelin", 91, 91), []fhir.Object{newPastOrder(182, "letrozole", "active")})
+	for name, test := range map[string]struct {
+		selected, cancer string
+		resources        []fhir.Object
+		hasPrior         bool
+	}{
+		"partner for over a year": {"osimertinib", "Lung adenocarcinoma", append(newCycles("pemetrexed", 400, 14), osimertinib), false},
+		"drug for the appetite":   {"osimertinib", "Lung adenocarcinoma", []fhir.Object{osimertinib, newPastOrder(200, "megestrol", "active")}, false},
+		"successor":               {"pemetrexed", "Lung adenocarcinoma", append(newCycles("pemetrexed", 200, 14), osimertinib), true},
+		"depot":                   {"goserelin", "Breast invasive ductal carcinoma", depots, false},
+		"between two depots":      {"letrozole", "Breast invasive ductal carcinoma", depots, false},
+		"new drug beside a depot": {"capecitabine", "Breast invasive ductal carcinoma", depots, true},
+	} {
+		text, sent := newFixture(t).submitCall(newCall(test.selected, append(slices.Clone(test.resources), fhir.NewCancer("cancer", test.cancer))...))
+		if sent == nil || (len(sent.PriorTherapies) > 0) != test.hasPrior || strings.Contains(text, unreadWarning) {
+			t.Errorf("%s: got the profile %#v and the card %s", name, sent, text)
+		}
+	}
+}

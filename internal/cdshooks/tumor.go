@@ -89,7 +89,8 @@ func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mappi
 	lineage := terms.Definition.Vocabulary.Lineage(cancer.Type)
 	metastases, possibleMetastases := chart.ListMetastasisTerms(cancer)
 	selectedDrugs, selectedSettings := selected.listTerms(chart, cancer)
-	stated := slices.DeleteFunc(slices.Concat(record.conditions, selectedSettings, metastases), func(term string) bool {
+	resultTerms := slices.DeleteFunc(chart.ListResultQualifiers(cancer), func(term string) bool { return !eligibility.DependsOnQualifier(lineage, term) })
+	stated := slices.DeleteFunc(slices.Concat(record.conditions, resultTerms, selectedSettings, metastases), func(term string) bool {
 		return term == mcode.CastrationResistanceTerm && !slices.Contains(lineage, "PROSTATE")
 	})
 	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, slices.Concat(cancer.Names, cancer.ListSiteNames()), stated, base)
@@ -209,7 +210,7 @@ func isConclusive(definition *definition.Definition, finding profile.Biomarker) 
 // Uses of a finding. The first two are in order of priority for the matched positions.
 const (
 	useDriver     = iota // an alteration that selects a treatment
-	usePredictive        // another met prerequisite, or a high mutational burden
+	usePredictive        // another met prerequisite, a result that defines a subtype, or a high mutational burden
 	useContext           // any other result that a therapy depends on
 	useNone
 )
@@ -239,9 +240,12 @@ func hasDependentTherapy(definition *definition.Definition, gene string) bool {
 // list of variants identifies a patient.
 func newTumor(definition *definition.Definition, base profile.Profile, findings []profile.Biomarker) tumor {
 	var findingsByUse [useNone + 1][]profile.Biomarker
-	for _, finding := range findings {
+	relevances := eligibility.RateFindings(base.CancerType, findings, definition.Therapies)
+	for index, finding := range findings {
 		use := classifyFinding(definition, finding)
-		if use == useNone && eligibility.DependsOnFinding(definition.Vocabulary.Lineage(base.CancerType), finding) {
+		if relevances[index].IsSubtype {
+			use = min(use, usePredictive)
+		} else if use == useNone && eligibility.DependsOnFinding(definition.Vocabulary.Lineage(base.CancerType), finding) {
 			use = useContext
 		}
 		findingsByUse[use] = append(findingsByUse[use], finding)

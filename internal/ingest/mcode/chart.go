@@ -81,8 +81,9 @@ type Chart struct {
 	// OtherMedications holds the product of each medication that is no cancer treatment.
 	OtherMedications []*Medication
 
-	findings []finding // sorted by date
-	spreads  []spread
+	findings         []finding // sorted by date
+	spreads          []spread
+	qualifiedResults []qualifiedResult
 	// cancersByKey has several cancers for a Condition that fits more than one.
 	cancersByKey map[string][]*Cancer
 	// otherConditions has every other Condition.

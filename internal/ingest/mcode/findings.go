@@ -22,6 +22,8 @@ type testResult struct {
 	panelVariants stringList
 	// emptyResults holds a gene and a variant for each result that is no finding, but can replace one: it is absent, equivocal or only a number.
 	emptyResults stringList
+	// qualifiers holds the tested gene and variant, and a term, for each qualifier that a value states.
+	qualifiers stringList
 	// assay distinguishes the tests of one gene. It is empty for an observation or a test of one variant.
 	assay string
 	// measuredGenes is like unreadGenes, for a number that any finding of its gene outweighs.
@@ -62,7 +64,7 @@ func (c *content) markUnread(reason string) {
 	if c.kind == kindMarkerTest {
 		c.result.emptyResults += c.result.biomarkers
 	}
-	c.result.biomarkers, c.result.panelVariants = "", ""
+	c.result.biomarkers, c.result.panelVariants, c.result.qualifiers = "", "", ""
 }
 
 // finding is a biomarker. Its Date is that of the sample.
@@ -156,6 +158,9 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		note.measuredGenes, note.IsUnnamedVariant = read.result.measuredGenes, read.result.isUnnamedVariant
 	}
 	b.addResultVersion(&next, read)
+	if read.result.qualifiers != "" {
+		b.qualifiedResults = append(b.qualifiedResults, qualifiedResult{next.Origin, read.result.qualifiers})
+	}
 	var genes []string
 	for index, results := range []stringList{read.result.biomarkers, read.result.emptyResults, read.result.panelVariants} {
 		for pair := range slices.Chunk(results.listItems(), 2) {

@@ -155,6 +155,8 @@ type statement struct {
 	findings []profile.Biomarker
 	// reason is that of the first item that is no finding, or "".
 	reason notation.NonAlterationReason
+	// qualifiers holds what the text states beyond findings, such as "cps under 10".
+	qualifiers []string
 }
 
 func (s statement) isEmpty() bool { return len(s.findings) == 0 && s.reason == "" }
@@ -181,7 +183,7 @@ func (c *Collector) parseStatement(gene, text string) statement {
 		if len(items.Errors) > 0 {
 			return statement{}
 		}
-		parsed.findings = slices.Clip(items.Findings)
+		parsed.findings, parsed.qualifiers = slices.Clip(items.Findings), notation.ListFindingQualifiers(terms, joined)
 		if len(items.NonAlterations) > 0 {
 			parsed.reason = items.NonAlterations[0].Reason
 		}

@@ -126,6 +126,9 @@ func (c *Collector) splitTestName(name string) testName {
 
 func (c *Collector) parseTestName(name string) testName {
 	test := c.splitTestName(name)
+	if len(test.genes) == 0 && !test.tokens.hasRole("unrelated") {
+		test.genes = c.listImpliedGenes(test.subject)
+	}
 	if len(test.genes) == 0 {
 		test.isResolved = !test.tokens.hasRole(roleUnknown, "unrelated")
 		return test
@@ -153,6 +156,25 @@ func (c *Collector) parseTestName(name string) testName {
 	isOtherWord := func(item token) bool { return item.role == roleUnknown && c.findMentionedGene(item.entry) == "" }
 	test.isResolved = test.isResolved || len(test.genes) > 1 && !slices.ContainsFunc(test.tokens, isOtherWord)
 	return test
+}
+
+// listImpliedGenes returns the tumor markers that the grammar reads in a subject without a symbol, such as "dMMR" or "Claudin 18.2".
+// A short subject can be a clinical abbreviation, such as HR, and a virus need not be in the tumor.
+func (c *Collector) listImpliedGenes(subject string) (genes []string) {
+	const minSubjectLength = 4
+	if len(subject) < minSubjectLength || slices.ContainsFunc(strings.Fields(subject), c.mapping.Definition.Vocabulary.IsListedGene) {
+		return nil
+	}
+	findings := c.parseStatement("", subject).findings
+	if len(findings) == 0 {
+		findings = c.parseStatement("", subject+": positive").findings
+	}
+	for _, finding := range findings {
+		if profile.IsDriverGene(finding.Gene) || profile.ProteinMarkerGenes[finding.Gene] || finding.Gene == "1P19Q" {
+			genes = appendDistinct(genes, finding.Gene)
+		}
+	}
+	return genes
 }
 
 // findMentionedGene returns the listed gene that word names, alone or with a variant as in "BRAFV600E", or "".

@@ -54,6 +54,7 @@ func (c *Collector) readTests(item *resource, method string) content {
 	for _, part := range parts {
 		read.reviewItems += part.reviewItems
 		read.result.unreadGenes += part.result.unreadGenes
+		read.result.qualifiers += part.result.qualifiers
 		read.result.measuredGenes += part.result.measuredGenes
 		read.result.panelVariants += part.result.panelVariants
 		if part.kind == kindMarkerTest {
@@ -416,6 +417,11 @@ func (r *testReader) addStatement(stated statement, spellings []string, flags to
 		r.read.note = describeNonAlteration(stated.reason)
 		r.read.result.isEquivocalStain = r.tested.Gene == "ERBB2" && r.read.result.assay == assayStain && stated.reason == notation.ReasonUncertain
 		r.addEmptyResult()
+	}
+	for _, term := range stated.qualifiers {
+		if r.read.result.unreadGenes == "" {
+			r.read.result.qualifiers += newStringList([]string{r.tested.Gene, r.tested.Variant, term})
+		}
 	}
 	r.read.result.hasNegativeValue = r.read.note == reasonAbsent || len(findings) == 1 && findings[0].Variant == resultNegative
 }

@@ -216,7 +216,7 @@ func (r *variantReader) readChanges(codes ...string) {
 		if stated, isResolved := r.parseChange(slices.Concat(term.Codes, term.Names)); !isResolved {
 			r.read.addReviewItem(mapping.Results, value.toMappingKeys())
 		} else if !isRedundant {
-			r.changes = statement{appendDistinct(r.changes.findings, stated.findings...), cmp.Or(r.changes.reason, stated.reason)}
+			r.changes = statement{findings: appendDistinct(r.changes.findings, stated.findings...), reason: cmp.Or(r.changes.reason, stated.reason)}
 		}
 	}
 }
@@ -233,7 +233,7 @@ func (r *variantReader) parseChange(spellings []string) (longest statement, isRe
 		var stated statement
 		for _, gene := range r.genes {
 			next := r.parseStatement(gene, text)
-			stated = statement{appendDistinct(stated.findings, next.findings...), next.reason}
+			stated = statement{findings: appendDistinct(stated.findings, next.findings...), reason: next.reason}
 		}
 		// A change names no further gene, and a position belongs to only one of several.
 		isAmbiguous := slices.ContainsFunc(stated.findings, func(finding profile.Biomarker) bool {
