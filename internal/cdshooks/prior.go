@@ -33,6 +33,8 @@ type history struct {
 	priorDrugs, unreadItems, omittedDrugs []string
 	// reviewReason is set if the cancer was treated with an anticancer drug that is not identified.
 	reviewReason string
+	// hasFailedPlatinum is set if the cancer progressed under a platinum, or did not respond to it.
+	hasFailedPlatinum bool
 }
 
 // exposure summarizes the doses of one drug.
@@ -269,6 +271,7 @@ func (h *history) classifyDrugs(exposures map[string]*exposure, selected []strin
 			given.firstDay.IsKnown && !given.firstDay.AddDays(cycleDayCount).IsBefore(today)
 		switch {
 		case given.hasFailed:
+			h.hasFailedPlatinum = h.hasFailedPlatinum || slices.ContainsFunc(drug.FindListedDrugs(name), func(listed drug.Drug) bool { return listed.Class == "platinum" })
 			firstDays[name] = given.firstDay
 		case !given.isGiven && given.perioperativeEnd.AddDays(earlyRelapseDayCount).IsBefore(today):
 			h.omittedDrugs = append(h.omittedDrugs, describeDrug(name, "adjuvant or neoadjuvant, over a year ago"))

@@ -71,6 +71,8 @@ func TestCardNamesEachMedicationThatIsNoPriorTherapy(t *testing.T) {
 		"abbreviation":      {[]fhir.Object{withName("OSIMERT 80MG TAB")}, "OSIMERT", unreadWarning},
 		"code":              {[]fhir.Object{order.With("medicationCodeableConcept", fhir.NewConcept("1721560", ""))}, "1721560", unreadWarning},
 		"absent reason":     {[]fhir.Object{order.With("reasonReference", fhir.NewReferences("Condition/visit"))}, "erlotinib", unreadWarning},
+		"complication":      {[]fhir.Object{order.With("reasonCode", []fhir.Object{{"text": "Pleural effusion"}})}, "erlotinib", unreadWarning},
+		"other indication":  {[]fhir.Object{withReason(withName("rituximab"), "Rheumatoid arthritis")}, "rituximab", omittedLabel},
 		"second cancer":     {[]fhir.Object{order, fhir.NewCancer("skin", "Melanoma")}, "erlotinib", unreadWarning},
 		"undated and open":  {[]fhir.Object{order.With("authoredOn", nil).With("status", "active")}, "erlotinib", unreadWarning},
 		"recent adjuvant":   {[]fhir.Object{withReason(newPastOrder(100, "cisplatin", "completed"), "adjuvant")}, "cisplatin", unreadWarning},
@@ -137,13 +139,14 @@ func TestDraftOrderWithAnotherUseReplacesNoPartner(t *testing.T) {
 }
 
 func TestUnrelatedDraftOrderReplacesNoPartner(t *testing.T) {
-	arthritis, draft := fhir.NewProblem("M06.9", "").With("id", "arthritis"), newPastOrder(0, "docetaxel", "draft")
+	arthritis, draft := fhir.NewProblem("M06.9", "").With("id", "arthritis"), newPastOrder(0, "cyclophosphamide", "draft")
 	for name, test := range map[string]struct {
 		draft           fhir.Object
 		replacesPartner bool
 	}{
 		"cancer as the reason": {withReason(draft, "Lung adenocarcinoma"), true},
 		"unknown reason":       {withReason(draft, "protocol zq"), true},
+		"complication":         {withReason(newPastOrder(0, "docetaxel", "draft"), "Pneumonia"), true},
 		"topical route":        {draft.With("dosageInstruction", []fhir.Object{{"route": fhir.Object{"text": "topical"}}}), false},
 		"another disease":      {withReason(draft, "Rheumatoid arthritis"), false},
 		"another Condition":    {draft.With("reasonReference", []fhir.Object{{"reference": "Condition/arthritis"}}), false},
@@ -175,6 +178,16 @@ func TestContinuedRegimenIsNoPriorTherapy(t *testing.T) {
 		text, sent := newFixture(t).submitCall(newCall(test.selected, append(slices.Clone(test.resources), fhir.NewCancer("cancer", test.cancer))...))
 		if sent == nil || (len(sent.PriorTherapies) > 0) != test.hasPrior || strings.Contains(text, unreadWarning) {
 			t.Errorf("%s: got the profile %#v and the card %s", name, sent, text)
+		}
+	}
+}
+
+func TestFailedPlatinumOutdatesPlatinumSensitivity(t *testing.T) {
+	cancer, order := fhir.NewCancer("cancer", "Platinum-sensitive high-grade serous ovarian cancer"), newPastOrder(300, "carboplatin", "stopped")
+	for isSensitive, resource := range map[bool]fhir.Object{true: order, false: order.With("statusReason", fhir.Object{"text": "Disease progression"})} {
+		text, sent := newFixture(t).submitCall(newCall("gemcitabine", cancer, resource))
+		if sent == nil || slices.Contains(sent.Qualifiers, platinumSensitivityTerm) != isSensitive || strings.Contains(text, unreadWarning) == isSensitive {
+			t.Errorf("got the profile %#v and the card %s, expected isSensitive %t", sent, text, isSensitive)
 		}
 	}
 }

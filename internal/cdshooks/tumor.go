@@ -80,6 +80,9 @@ func mergeDistinct(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
+// platinumSensitivityTerm is a qualifier that excuses an earlier platinum. A problem list often keeps it after it has ceased to hold.
+const platinumSensitivityTerm = "platinum sensitive"
+
 func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mapping, settings profile.Profile, selected selection) tumor {
 	chart := record.Chart
 	results := chart.ListFindings(cancer)
@@ -97,6 +100,10 @@ func readTumor(record *patientRecord, cancer *mcode.Cancer, terms *mapping.Mappi
 	today := timeline.NewCalendarDay(time.Now())
 	history := readHistory(chart, cancer, terms, selectedDrugs, today)
 	base.PriorTherapies = history.priorDrugs
+	if index := slices.Index(base.Qualifiers, platinumSensitivityTerm); index >= 0 && history.hasFailedPlatinum {
+		base.Qualifiers = slices.Delete(base.Qualifiers, index, index+1)
+		history.unreadItems = append(history.unreadItems, platinumSensitivityTerm+" (the diagnosis says so, but a platinum has failed)")
+	}
 	for _, term := range possibleMetastases {
 		if !slices.Contains(base.Qualifiers, term) && eligibility.DependsOnQualifier(lineage, term) {
 			history.unreadItems = append(history.unreadItems, term+" (the record can deny them, or concern another cancer)")

@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
@@ -101,6 +102,16 @@ func (m *Mapping) MayHaveOtherUse(given timeline.Drug, cancerType string) bool {
 			!slices.ContainsFunc(vocabulary.Lineage(cancerType), func(code string) bool { return neuroendocrinePattern.MatchString(vocabulary.GetCancerTypeName(code)) })
 	}
 	return false
+}
+
+// namesWithOtherIndications lists the anticancer drugs and classes that also treat a disease that is no cancer. It is model-labelled.
+var namesWithOtherIndications = strings.Fields(`endocrine somatostatin_analog retinoid jak_inhibitor anti_cd20 immunomodulator mtor_inhibitor other_cytotoxic other_immunotherapy other_targeted
+	methotrexate cyclophosphamide chlorambucil mercaptopurine cladribine mitoxantrone hydroxyurea fluorouracil mitomycin vincristine busulfan fludarabine
+	daratumumab bortezomib bevacizumab aflibercept ziv-aflibercept nintedanib imatinib ibrutinib alpelisib selumetinib`)
+
+// TreatsOnlyCancer reports whether given is a known drug without another indication. A reason that is no cancer can then be a complication, or the diagnosis of a visit.
+func TreatsOnlyCancer(given timeline.Drug) bool {
+	return given.Class != "" && !slices.Contains(namesWithOtherIndications, given.Class) && !slices.Contains(namesWithOtherIndications, given.Key)
 }
 
 // FindAmbiguousAcronym returns an acronym in the regimen text that has several meanings in cancerType and no entry in [drugs], or "".

@@ -3,6 +3,8 @@ package mcode
 import (
 	"encoding/json"
 	"slices"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
 )
 
 // DraftOrder is a MedicationRequest of a CDS Hooks call that can be one for a systemic anticancer drug.
@@ -65,11 +67,12 @@ func (c *Collector) readDraftOrder(order *DraftOrder, item *resource) bool {
 
 // CanTreat reports whether the reasons of order leave open that it is for cancer, which is one of c.
 func (c *Chart) CanTreat(order DraftOrder, cancer *Cancer) bool {
-	return len(order.reasonKeys) == 0 && !order.hasOtherReason || slices.ContainsFunc(order.reasonKeys, func(key string) bool {
+	isCancerDrug := slices.ContainsFunc(order.Product.Drugs, mapping.TreatsOnlyCancer)
+	return len(order.reasonKeys) == 0 && (isCancerDrug || !order.hasOtherReason) || slices.ContainsFunc(order.reasonKeys, func(key string) bool {
 		if named := c.cancersByKey[key]; len(named) > 0 {
 			return slices.Contains(named, cancer)
 		}
 		other, isPresent := c.otherConditions[key]
-		return other.isCancerRelated || !order.hasOtherReason && (!isPresent || other.statesNoDisease || other.nameItem != "")
+		return isCancerDrug || other.isCancerRelated || !order.hasOtherReason && (!isPresent || other.statesNoDisease || other.nameItem != "")
 	})
 }

@@ -43,7 +43,7 @@ type Dose struct {
 type ExcludedDose struct {
 	Note
 	Medication *Medication
-	// MayTreatCancer is false if the drug was not given, not systemic, or for another disease.
+	// MayTreatCancer is false if the drug was not given, not systemic, or for another disease that it can treat.
 	MayTreatCancer bool
 }
 
@@ -252,7 +252,8 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	if exclusion != "" {
 		b.ExcludedDoses = append(b.ExcludedDoses, ExcludedDose{
 			Note: Note{Key: item.key, Reason: exclusion}, Medication: dose.Medication,
-			MayTreatCancer: read.exclusion == "" && exclusion != reasonLocalRoute && exclusion != reasonOtherCondition,
+			MayTreatCancer: read.exclusion == "" && exclusion != reasonLocalRoute &&
+				(exclusion != reasonOtherCondition || slices.ContainsFunc(dose.Medication.Drugs, mapping.TreatsOnlyCancer)),
 		})
 		return
 	}

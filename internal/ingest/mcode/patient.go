@@ -37,7 +37,11 @@ func decodePatient(document []byte, item *resource, parent bundleContext) (*pati
 		Gender           string `json:"gender"`
 		DeceasedDateTime string `json:"deceasedDateTime"`
 		DeceasedBoolean  bool   `json:"deceasedBoolean"`
-		Identifier       []struct {
+		// AbsentDeathDate has the extensions that replace the date of a death, such as data-absent-reason.
+		AbsentDeathDate struct {
+			Extension []struct{ ValueCode string }
+		} `json:"_deceasedDateTime"`
+		Identifier []struct {
 			Type          concept
 			System, Value string
 		} `json:"identifier"`
@@ -50,6 +54,9 @@ func decodePatient(document []byte, item *resource, parent bundleContext) (*pati
 	read := &patient{
 		id: cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL), birthDate: elements.BirthDate, deathDate: elements.DeceasedDateTime,
 		gender: elements.Gender, isDeceased: elements.DeceasedBoolean, isTestData: parent.isTestData, links: elements.Link,
+	}
+	for _, extension := range elements.AbsentDeathDate.Extension {
+		read.isDeceased = read.isDeceased || elements.DeceasedDateTime == "" && extension.ValueCode != "not-applicable"
 	}
 	for _, name := range elements.Name {
 		read.isTestData = read.isTestData || testNamePattern.MatchString(name.Family)
