@@ -109,6 +109,8 @@ type packetsSummary struct {
 	IncompletePatientCount int
 	HeardBound             int
 	UnheardBound           int
+	UnreachableBound       int // the part of UnheardBound at sites that no wait and no payment would have brought
+	UnreachableCount       int
 	WithheldBounds         map[int]int // by site index; UnheardBound includes them
 	UnreachedBounds        map[int]int // see listUnreachedBounds; only for the probe profile
 	StaleSites             []int       // indexes of the sites whose packet has an unsent bound
@@ -220,6 +222,10 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 			summary.HeardBound += site.CatalogBound
 		} else if site.Reason != "duplicate" || document.MethodVersion >= 3 {
 			summary.UnheardBound += site.CatalogBound
+			if !slices.Contains([]string{"late", "shed", "budget_exhausted"}, site.Reason) {
+				summary.UnreachableBound += site.CatalogBound
+				summary.UnreachableCount++
+			}
 		}
 	}
 	if document.Profile.formatKey() == probeProfileKey {

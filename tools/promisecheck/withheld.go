@@ -37,10 +37,17 @@ func checkWithheld(found violations, answer *answerSummary, packets *packetsSumm
 // getSpendableLimit returns the part of limit that a site must spend before it refuses in history.
 // A profile without a recorded packets document is taken to be common.
 func getSpendableLimit(history *queryHistory, limit int64) int64 {
-	if len(history.packets) > 0 && history.packets[0].PatientCount < rarePatientCount {
+	if len(history.packets) > 0 && history.packets[0].opensReserves() {
 		return limit
 	}
 	return computeCommonLimit(limit)
+}
+
+// opensReserves reports whether the profile is rare whatever the unheard sites hold, and the coverage is within reach.
+func (p *packetsSummary) opensReserves() bool {
+	return p.PatientCount+p.UnheardBound < rarePatientCount &&
+		float64(p.PatientCount) >= requiredEvidenceCoverage*float64(p.PatientCount+p.UnreachableBound) &&
+		float64(len(p.States)-p.UnreachableCount) >= requiredSiteCoverage*float64(len(p.States))
 }
 
 // computeCommonLimit returns the part of limit that a site spends on every packet that a request needs.
