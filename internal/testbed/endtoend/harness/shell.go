@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -21,6 +22,8 @@ import (
 type Shell struct {
 	T         *testing.T
 	Directory string
+	// Executable replaces the binary under test in the commands that start afterwards.
+	Executable string
 	// queryCommands holds the command line of each query id.
 	queryCommands sync.Map
 }
@@ -38,7 +41,7 @@ func (s *Shell) GetPath(name string) string { return filepath.Join(s.Directory, 
 
 // NewCommand returns the unstarted command for commandLine, which is split at white space.
 func (s *Shell) NewCommand(commandLine string) *exec.Cmd {
-	command := exec.Command(*Executable, strings.Fields(commandLine)...)
+	command := exec.Command(cmp.Or(s.Executable, *Executable), strings.Fields(commandLine)...)
 	command.Dir = s.Directory
 	return command
 }

@@ -19,7 +19,7 @@ type enrolledNetwork struct {
 	// connectionFlags select the API of the only coordinator.
 	connectionFlags, apiURL string
 	startRole               func(role, commandLine string) *harness.Daemon
-	roles                   map[string]string
+	roles, adminAddresses   map[string]string
 	daemons                 map[string]*harness.Daemon
 	freePorts               []int
 }
@@ -28,23 +28,20 @@ const enrolledCoordinator = "north-c0"
 
 // startEnrolledNetwork runs 3 store nodes, a coordinator and 3 enabled sites through startRole. cases/r01 has a fourth site's export.
 func startEnrolledNetwork(s *harness.Shell, startRole func(role, commandLine string) *harness.Daemon) *enrolledNetwork {
-	ports, release, err := localcluster.ReservePorts(8)
+	ports, release, err := localcluster.ReservePorts(24)
 	require.NoError(s.T, err)
 	s.T.Cleanup(release)
 	n := &enrolledNetwork{
 		Shell: s, stores: []string{"store-0", "store-1", "store-2"}, sites: []string{"r01-s001", "r01-s002", "r01-s003"},
-		startRole: startRole, roles: map[string]string{}, daemons: map[string]*harness.Daemon{}, freePorts: ports,
+		startRole: startRole, roles: map[string]string{}, adminAddresses: map[string]string{}, daemons: map[string]*harness.Daemon{}, freePorts: ports,
 	}
 	authorityAddress := n.takeAddress()
 	s.Run("network init pool --dir authority --authority " + authorityAddress)
 	for _, name := range n.stores {
 		n.addNode("store", name, "--address "+n.takeAddress())
 	}
-	apiAddress := n.takeAddress()
-	// A coordinator serves plain HTTP on a loopback address.
-	n.apiURL = "http://" + apiAddress
+	n.apiURL = n.addCoordinator(enrolledCoordinator)
 	n.connectionFlags = " --token-file api.token --url " + n.apiURL
-	n.addNode("coordinator", enrolledCoordinator, "--api-url https://"+apiAddress+" --address "+n.takeAddress())
 	n.daemons["authority"] = startRole("authority", "network serve --dir authority --listen "+authorityAddress)
 	for _, name := range n.stores {
 		n.enrolNode(name)
@@ -73,8 +70,16 @@ func (n *enrolledNetwork) addNode(role, name, flags string) {
 	n.WriteFile(name+".token", n.Run(fmt.Sprintf("network add-%s %s --dir authority --region north %s", role, name, flags)))
 }
 
+// addCoordinator returns the URL of the coordinator's API, which is plain HTTP on a loopback address.
+func (n *enrolledNetwork) addCoordinator(name string) string {
+	apiAddress := n.takeAddress()
+	n.addNode("coordinator", name, "--api-url https://"+apiAddress+" --address "+n.takeAddress())
+	return "http://" + apiAddress
+}
+
 func (n *enrolledNetwork) enrolNode(name string) {
-	n.WaitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address 127.0.0.1:0", name), "Enrolled")
+	n.adminAddresses[name] = n.takeAddress()
+	n.WaitForOutput(fmt.Sprintf("enrol --token-file %s.token --dir %[1]s --admin-address %s", name, n.adminAddresses[name]), "Enrolled")
 	// The ports are reserved on this address only, and not on every interface.
 	settings := string(require.Value(os.ReadFile(n.GetPath(name + "/node.toml"))))
 	n.WriteFile(name+"/node.toml", strings.ReplaceAll(settings, "_address = ':", "_address = '127.0.0.1:"))
