@@ -54,10 +54,16 @@ func ReadPatientIDs(input io.Reader) ([]string, error) {
 	if headerIndex >= 0 {
 		header = rows[headerIndex].cells
 	}
+	idFormats := map[string]bool{}
+	for _, row := range rows[headerIndex+1:] {
+		if header != nil && column < len(row.cells) && !slices.Equal(row.cells, header) {
+			idFormats[getFormat(row.cells[column])] = true
+		}
+	}
 	for index, row := range rows {
 		switch isBelowHeader := header != nil && index > headerIndex; {
 		case slices.Equal(row.cells, header):
-		case index < headerIndex && strings.Contains(row.cells[0], " "): // a title
+		case index < headerIndex && isTitle(row.cells[0], idFormats):
 		case !isBelowHeader && len(row.cells) == 1:
 			patientIDs = append(patientIDs, row.cells[0])
 		case !isBelowHeader || len(row.cells) > len(header):
@@ -70,6 +76,25 @@ func ReadPatientIDs(input io.Reader) ([]string, error) {
 		}
 	}
 	return patientIDs, nil
+}
+
+// getFormat replaces each word of text by "A" and each number by "9".
+func getFormat(text string) string {
+	return string(slices.Compact([]rune(strings.Map(func(character rune) rune {
+		switch {
+		case unicode.IsLetter(character):
+			return 'A'
+		case unicode.IsDigit(character):
+			return '9'
+		}
+		return character
+	}, text))))
+}
+
+// isTitle reports whether a cell above the header is no id. An id can have spaces too, as an NHS number does.
+func isTitle(cell string, idFormats map[string]bool) bool {
+	format := getFormat(cell)
+	return strings.Contains(format, " ") && strings.Contains(format, "A") && !idFormats[format]
 }
 
 // findIDColumn returns -1 as headerIndex if no row is a header.

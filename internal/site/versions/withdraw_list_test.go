@@ -34,3 +34,18 @@ func TestAmbiguousPatientListsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, cause)
 	}
 }
+
+func TestIDsWithSpacesAboveTheHeaderAreNoTitle(t *testing.T) {
+	for list, expected := range map[string][]string{
+		"943 476 5919\npatient_id\np2\n":                       {"943 476 5919", "p2"},
+		"Export 2026-03-01\nMRN 17\npatient_id\nMRN 2048\n":    {"MRN 17", "MRN 2048"},
+		"Withdrawn patients\npatient_id\n943 476 5919\n":       {"943 476 5919"},
+		"Withdrawals 2026\nPatient ID,date\nMRN-17,1.3.2026\n": {"MRN-17"},
+	} {
+		if patientIDs, err := ReadPatientIDs(strings.NewReader(list)); err != nil || !slices.Equal(patientIDs, expected) {
+			t.Errorf("%q gives %q and %v, expected %q", list, patientIDs, err, expected)
+		}
+	}
+	_, err := ReadPatientIDs(strings.NewReader("943 476 5919,Doe\npatient_id,name\n943 476 5920,Roe\n"))
+	require.ErrorContains(t, err, "line 1 has 2 values")
+}

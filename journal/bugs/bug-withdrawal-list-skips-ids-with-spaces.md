@@ -1,0 +1,12 @@
+# A withdrawal skipped ids with spaces above the header
+
+**Found by** a model tester, with two concatenated lists of NHS numbers. 3 of 6 patients were withdrawn, and the command exited with 0.
+
+**Cause.** Any row with a space above the header counted as a title.
+
+**Fix.** A title also has a word, and another sequence of words and numbers than each id below the header. A title in the format of the ids is read as one, and refused as unknown.
+Counting letters against digits was rejected on paper, because it refuses a title such as "Export 2026-03-01".
+
+**What stays.** An id with a word and a space is still skipped above a header if no id below it has that format.
+
+**Test.** `TestIDsWithSpacesAboveTheHeaderAreNoTitle`.
