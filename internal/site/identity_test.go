@@ -170,3 +170,27 @@ func TestPatientAuditShowsAnUncertainIDChangeAsAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestPatientAuditContinuesAfterALostVersion(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	n.expectPatientCount(getGroupKey(0), 40)
+	s.stop()
+	require.NoError(t, os.Truncate(filepath.Join(n.cfg.DataDir, "evidence", "00000001.evidence"), 400))
+	require.Value(n.tryImport(formatCases(40), versions.ImportOptions{DiscardGuardHistory: true}))
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	var gapCount, laterPacketCount int
+	for _, event := range n.listEvents(archive.AuditFilter{PatientID: getPatientID(0, 0)}) {
+		gapCount += strings.Count(event.Action, "evidence version 1 is lost")
+		if event.EvidenceVersion > 1 {
+			laterPacketCount++
+		}
+	}
+	if gapCount != 1 || laterPacketCount == 0 {
+		t.Errorf("the export has %d gaps for the lost version and %d later packets, expected 1 and at least 1", gapCount, laterPacketCount)
+	}
+}

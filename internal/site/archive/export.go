@@ -51,7 +51,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 		return nil, err
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
-	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID)}
+	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID), isLost: map[uint64]bool{}}
 	var uncertainNumber uint64
 	if filter.PatientID != "" {
 		if patient.pseudonyms, uncertainNumber, err = versionStore.ListPatientPseudonyms(patient.patientID); err != nil {
@@ -76,7 +76,9 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
 		case filter.PatientID != "":
-			if isIncluded, err := patient.isIncluded(event); !isIncluded {
+			if isIncluded, err := patient.isIncluded(event); errors.Is(err, errVersionLost) {
+				event = &audit.Event{Kind: audit.KindGap, Request: audit.Request{Time: event.Time}, Action: err.Error()}
+			} else if !isIncluded {
 				return err
 			}
 		}
@@ -148,6 +150,8 @@ type patientFilter struct {
 	patientID  string
 	pseudonyms []uint64
 	hasMatched bool
+	// isLost holds the evidence versions for which isIncluded has returned errVersionLost.
+	isLost map[uint64]bool
 
 	// The open version: events arrive in order of version, except around a switch.
 	number     uint64
@@ -155,13 +159,19 @@ type patientFilter struct {
 	byRelease  map[evidence.ReleaseID]bool
 }
 
+// errVersionLost is the result for the first event of an evidence version whose file is absent or corrupt.
+var errVersionLost = errors.New("its packets are not listed, and may have counted the patient")
+
 func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
-	if event.Kind == audit.KindAction {
+	if event.Kind == audit.KindAction || f.isLost[event.EvidenceVersion] {
 		return false, nil
 	}
 	if event.EvidenceVersion != f.number {
 		version, err := f.versions.OpenWithAnyDefinition(event.EvidenceVersion)
-		if err != nil {
+		if disclosure.IsLost(err) {
+			f.isLost[event.EvidenceVersion] = true
+			return false, fmt.Errorf("evidence version %d is lost: %w", event.EvidenceVersion, errVersionLost)
+		} else if err != nil {
 			return false, fmt.Errorf("the export by patient needs evidence version %d: %w", event.EvidenceVersion, err)
 		}
 		f.number, f.membership, f.byRelease = event.EvidenceVersion, version.NewPatientMembership(f.patientID, f.pseudonyms), map[evidence.ReleaseID]bool{}
