@@ -63,7 +63,7 @@ func TestFollowUpOfABroaderQueryKeepsItsLabel(t *testing.T) {
 	b.waitForText(".board-results", "Follow-up pending (broader profile)")
 	c.completeFollowUps()
 	b.waitForText(".board-results", "Follow-up: changed")
-	if row := strings.Join(b.exportList()[1], "|"); !strings.Contains(row, "(EGFR inhibitor is suggested") || strings.Contains(row, "once the sites are back") {
+	if row := strings.Join(b.exportList()[1], "|"); !strings.Contains(row, "(broader profile: EGFR inhibitor is suggested") || strings.Contains(row, "once the sites are back") {
 		t.Errorf("the exported row is %q, expected the follow-up's headline and no advice to ask again", row)
 	}
 	b.evaluate(`location.hash = document.querySelector(".follow-up a").hash`)
