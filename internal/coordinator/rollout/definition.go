@@ -21,6 +21,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// propagationDelay exceeds the interval at which an idle coordinator reads the roster.
 	propagationDelay = 1500 * time.Millisecond
+	// maxNamedSiteCount bounds the length of an error.
+	maxNamedSiteCount = 10
 	// spreadPerSite holds the catalogs' uploads to about 4 MB/s.
 	spreadPerSite = 250 * time.Millisecond
 )
@@ -74,11 +76,26 @@ func ProposeDefinition(ctx context.Context, store kv.Client, proposed *definitio
 	}
 }
 
+// newPreparationError is the result of a timeout between two reads of a store that responds.
+func newPreparationError(current *roster.Roster, key wire.DefinitionKey) error {
+	var names []string
+	for _, site := range current.Sites {
+		if !site.IsPrepared(key) {
+			names = append(names, site.Name)
+		}
+	}
+	return fmt.Errorf("the switch to definition %s continues after --timeout; %d of %d sites are not prepared for it, such as %q",
+		key.FormatHex(), len(names), len(current.Sites), names[:min(len(names), maxNamedSiteCount)])
+}
+
 // AwaitDefinition returns once the definition with key is active and the coordinators have had time to read that.
 // It meanwhile writes the progress to output.
 func AwaitDefinition(ctx context.Context, store kv.Client, key wire.DefinitionKey, isForced bool, output io.Writer) (err error) {
 	current, reportedCount := roster.NewEmpty(), -1
 	for ; ; time.Sleep(pollInterval) {
+		if ctx.Err() != nil && reportedCount >= 0 {
+			return newPreparationError(current, key)
+		}
 		if current, err = readRoster(ctx, store, current); err != nil {
 			return err
 		}

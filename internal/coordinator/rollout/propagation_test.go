@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -38,6 +40,28 @@ func TestRestoredDefinitionIsTheOnlyAllowedOneWhenRestoreDefinitionReturns(t *te
 		require.NoError(t, RestoreDefinition(t.Context(), store, expected, io.Discard))
 		require.Equal(t, readState(), wire.DefinitionState{Active: expected.Key})
 	})
+}
+
+// No coordinator runs, so neither switch ends.
+func TestTimeoutOfASwitchDoesNotBlameTheStore(t *testing.T) {
+	first, proposed := readTwoDefinitions(t)
+	for _, awaitSwitch := range []func(context.Context, kv.Client) error{
+		func(ctx context.Context, store kv.Client) error {
+			require.NoError(t, ProposeDefinition(ctx, store, proposed, 0))
+			return AwaitDefinition(ctx, store, proposed.Key, false, io.Discard)
+		},
+		func(ctx context.Context, store kv.Client) error {
+			return RestoreDefinition(ctx, store, proposed, io.Discard)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := kvmemory.New()
+			require.NoError(t, definitionstore.Propose(t.Context(), store, first, 0, 0))
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second+pollInterval/2)
+			defer cancel()
+			require.ErrorContains(t, awaitSwitch(ctx, store), "continues after --timeout")
+		})
+	}
 }
 
 func TestIdleCoordinatorHasTheDefinitionWhenAwaitDefinitionReturns(t *testing.T) {

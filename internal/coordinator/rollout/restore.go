@@ -32,6 +32,9 @@ func RestoreDefinition(ctx context.Context, store kv.Client, expected *definitio
 	}
 	current := roster.NewEmpty()
 	for isAnnounced := false; ; isAnnounced = true {
+		if ctx.Err() != nil && isAnnounced {
+			return newPreparationError(current, expected.Key)
+		}
 		if current, err = readRoster(ctx, store, current); err != nil {
 			return err
 		}
