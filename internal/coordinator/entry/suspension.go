@@ -32,11 +32,23 @@ func (m *Machine) isJudgingSites(now time.Duration) bool {
 	return age < offlineDelay || age < offlineDelay+maxRecoveryTime && slices.ContainsFunc(m.trackedSites, isAwaited)
 }
 
+// hasFailedPath reports whether a region has been silent, but not down, for offlineDelay. When a region fails or returns,
+// the entries learn that one by one, and the delay keeps the first of them from getting all queries.
+func (m *Machine) hasFailedPath(now time.Duration) bool {
+	isUp := func(peer *peerTracker) bool { return now-peer.downAt >= offlineDelay && m.getPeerState(peer, now) != peerDown }
+	for name, region := range m.regions {
+		if !m.isRegionResponding(name, now) && now-max(m.getRegionResponseTime(name), m.suspendedAt) >= offlineDelay && slices.ContainsFunc(region.home, isUp) {
+			return true
+		}
+	}
+	return false
+}
+
 // GetHealth returns what other coordinators need to choose an entry. storeDelay is the age of the oldest unanswered read of the store.
 func (m *Machine) GetHealth(storeDelay, now time.Duration) mesh.Health {
 	return mesh.Health{
 		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now), HasManySlowQueries: m.hasManySlowQueries(now), WakeUpDelay: m.wakeUpDelay.getMean(now),
-		IsRecovering: m.isJudgingSites(now) || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay,
+		IsRecovering: m.isJudgingSites(now) || m.getEntryState(now) != entryConnected || storeDelay >= cutOffDelay, HasFailedPath: m.hasFailedPath(now),
 	}
 }
 

@@ -74,6 +74,14 @@ func (c *entryConn) getCondition() int {
 	return 0
 }
 
+// getPriority is lowest for the preferred entries. A failed path fails only the queries that need its region, so it decides only within a condition.
+func (c *entryConn) getPriority() int {
+	if c.status.HasFailedPath {
+		return 2*c.getCondition() + 1
+	}
+	return 2 * c.getCondition()
+}
+
 func (n *Node) addEntryConn(name string, conn Conn) transport.Handler {
 	table, added := &n.entries, &entryConn{Conn: conn, name: name, open: map[uint64]*forwardedRequest{}}
 	table.mutex.Lock()
@@ -159,11 +167,11 @@ func chooseEntry(candidates []*entryConn, affinity string) *entryConn {
 		return conn.RoundTrip() + time.Duration(weight*wakeUpsPerQuery*float64(max(conn.status.WakeUpDelay-usualWakeUpDelay, 0)))
 	}
 	nearest := slices.MinFunc(candidates, func(a, b *entryConn) int {
-		return cmp.Or(a.getCondition()-b.getCondition(), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(a.getPriority()-b.getPriority(), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 	chosen := nearest
 	for _, conn := range candidates {
-		isEqual := conn.getCondition() == nearest.getCondition() && getDistance(conn) <= getDistance(nearest)+roundTripTolerance
+		isEqual := conn.getPriority() == nearest.getPriority() && getDistance(conn) <= getDistance(nearest)+roundTripTolerance
 		if isEqual && xxhash.Sum64String(affinity+" "+conn.name) > xxhash.Sum64String(affinity+" "+chosen.name) {
 			chosen = conn
 		}

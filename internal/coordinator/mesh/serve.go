@@ -25,6 +25,8 @@ type Health struct {
 	HasManySlowQueries bool `cbor:",omitempty"`
 	// IsRecovering is set while its queries may wait or fail, because it lacks the store or cannot tell yet which sites are offline.
 	IsRecovering bool
+	// HasFailedPath is set while it cannot reach a region that another entry may reach.
+	HasFailedPath bool `cbor:",omitempty"`
 	// WakeUpDelay is the mean time for which its queries have recently waited for a processor at each step, or 0 if that is unknown.
 	WakeUpDelay time.Duration `cbor:",omitempty"`
 }

@@ -104,6 +104,48 @@ func TestFailedEntryFailsNoQuery(t *testing.T) {
 	}
 }
 
+// The path fails between the needed site's region and its backup region, which has the nearest entry of the forwarder.
+func TestForwardersAvoidAnEntryBehindAFailedPath(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 8, datasetCount, nil)
+	c.network.Entries = []string{"r001-c1", "r005-c1"}
+	var results []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		c.setPathCut(0, 1, true)
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		for range 20 {
+			results = append(results, c.submitQuery(c.findCoordinator("r002-c0"), c.newQuery(rareIndex)))
+			driver.sleep(300 * time.Millisecond)
+		}
+		c.waitForResults(driver)
+	}))
+	for _, result := range results {
+		if result.err != nil || !result.record.Decision.HasFigures() {
+			t.Errorf("the result is %v, expected figures", result)
+		}
+	}
+}
+
+// The entries run, so none replaces them, and the forwarder still reaches the store.
+func TestForwarderWithoutAnEntryRefusesInTimeForARetry(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, 8, datasetCount, nil)
+	c.network.Entries = []string{"r005-c1", "r006-c1"}
+	var result *response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		c.setPathCut(7, 5, true)
+		c.setPathCut(7, 6, true)
+		driver.sleep(6 * time.Second)
+		result = c.submitQuery(c.findCoordinator("r007-c0"), c.newQuery(0))
+		c.waitForResults(driver)
+	}))
+	if latency := result.endedAt - result.sentAt; !errors.Is(result.err, mesh.ErrNoResponse) || latency > 500*time.Millisecond {
+		t.Errorf("the result after %v is %v, expected %q within the 500ms in which nginx retries", latency, result, mesh.ErrNoResponse)
+	}
+}
+
 func TestLossOfEveryEntryCostsOnlyTime(t *testing.T) {
 	for _, kind := range outageKinds {
 		t.Run(kind.name, func(t *testing.T) {
