@@ -35,7 +35,9 @@ func (m *Machine) isJudgingSites(now time.Duration) bool {
 // hasFailedPath reports whether a region has been silent, but not down, for offlineDelay. When a region fails or returns,
 // the entries learn that one by one, and the delay keeps the first of them from getting all queries.
 func (m *Machine) hasFailedPath(now time.Duration) bool {
-	isUp := func(peer *peerTracker) bool { return now-peer.downAt >= offlineDelay && m.getPeerState(peer, now) != peerDown }
+	isUp := func(peer *peerTracker) bool {
+		return now-peer.downAt >= offlineDelay && m.getPeerState(peer, now) != peerDown
+	}
 	for name, region := range m.regions {
 		if !m.isRegionResponding(name, now) && now-max(m.getRegionResponseTime(name), m.suspendedAt) >= offlineDelay && slices.ContainsFunc(region.home, isUp) {
 			return true
