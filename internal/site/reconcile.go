@@ -23,8 +23,7 @@ import (
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
 
-// workerDeferralTimeout bounds how long the queries that need a site get 503 while it cannot apply its settings. It then counts as missing.
-const workerDeferralTimeout = 2 * time.Minute
+const workerDeferralTimeout = wire.MaxDeferralTime
 
 // errPreparingEvidence is the site's problem from the recovery of its budget to the end of that reconciliation.
 var errPreparingEvidence = errors.New("the site is rebuilding or registering its evidence version")

@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/wire"
+)
 
 // maxOrdinaryStoreWait is above the time that a starting site spends in store calls, and below the timeout of one call.
 const maxOrdinaryStoreWait = 1500 * time.Millisecond
@@ -48,13 +52,15 @@ func (m *Machine) countSiteCalls(siteName string, change int, now time.Duration)
 
 // RecordStopping takes a wire.KindStopping of the named site.
 func (m *Machine) RecordStopping(siteName string, now time.Duration) {
-	m.getSite(siteName).restartEndsAt = now + attachDelay
+	stopping := m.getSite(siteName)
+	stopping.stoppedAt, stopping.restartEndsAt = now, now+attachDelay
 }
 
 // RecordLoading takes a wire.KindLoading of the named site. It counts only in a planned restart. After a crash
 // or a longer outage the site has failed by itself, and its load must not fail the queries that can be answered without it.
+// Each process of a crash loop reports its own load, so the site's limit does not suffice.
 func (m *Machine) RecordLoading(siteName string, now time.Duration) {
-	if loading := m.getSite(siteName); now < loading.restartEndsAt {
+	if loading := m.getSite(siteName); now < min(loading.restartEndsAt, loading.stoppedAt+wire.MaxDeferralTime) {
 		loading.restartEndsAt, loading.delayEndsAt = now+attachDelay, now+attachDelay
 	}
 }

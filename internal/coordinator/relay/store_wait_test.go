@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -57,4 +58,19 @@ func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
 	}
 	f.Poll(f.now + attachDelay)
 	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
+}
+
+func TestCrashLoopAfterAPlannedStopIsDelayedOnlyForALimitedTime(t *testing.T) {
+	f := newFixture(t)
+	f.RecordStopping("a", f.now)
+	for _, period := range []struct {
+		duration          time.Duration
+		expectedSiteCount int
+	}{{wire.MaxDeferralTime, 1}, {attachDelay, 0}} {
+		for end := f.now + period.duration; f.now < end; f.now += time.Second {
+			f.RecordLoading("a", f.now)
+		}
+		f.Poll(f.now)
+		require.Equal(t, len(f.lastPresence.DelayedSites), period.expectedSiteCount)
+	}
 }

@@ -22,8 +22,8 @@ type site struct {
 	name string
 	// stream is nil while the site has none.
 	stream *Stream
-	// restartEndsAt is attachDelay after the site announced its stop, or after the last report of a load that began before then.
-	restartEndsAt time.Duration
+	// restartEndsAt is attachDelay after the site announced its stop at stoppedAt, or after the last report of a load that began before then.
+	stoppedAt, restartEndsAt time.Duration
 	storeWait
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math/big"
 	"strconv"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -43,7 +44,7 @@ const (
 	// A coordinator of network version 2 fails it, which shows a round trip too.
 	KindPing
 	// KindLoading is an empty message that a starting site repeats while it loads or rebuilds its evidence. The relay reports it among
-	// Presence.DelayedSites if that closely follows a KindStopping.
+	// Presence.DelayedSites if that closely follows a KindStopping, for at most MaxDeferralTime.
 	KindLoading
 	// KindStopping is a call, without request or result, from a site that is about to stop. A coordinator of network version 4 fails it.
 	KindStopping
@@ -322,3 +323,6 @@ const (
 	CatalogSlotCount     = 4
 	MaxRegisterDataBytes = 1 << 20
 )
+
+// MaxDeferralTime bounds how long the queries that need a site get 503 while it cannot apply its settings. It then counts as missing.
+const MaxDeferralTime = 2 * time.Minute
