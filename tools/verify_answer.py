@@ -26,12 +26,10 @@ from answer_verifier.version4 import answer as version4
 ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
 # What a malformed document can raise.
 DOCUMENT_ERRORS = (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError)
-STANDINGS_VERIFIED = "verified: the clinical rules give the standings and warnings"
 
 
 @lru_cache(maxsize=1)  # check_tampering.py verifies many answers against one packets document.
-def recompute_answer(packets_bytes: bytes) -> tuple[JsonObject, str]:
-    """Return the answer, and the line that says whether the clinical rules were applied again."""
+def recompute_answer(packets_bytes: bytes) -> JsonObject:
     packets_bytes = remove_whitespace(packets_bytes)
     document = json.loads(packets_bytes)
     if document["method_version"] not in ANSWER_BUILDERS:
@@ -39,19 +37,23 @@ def recompute_answer(packets_bytes: bytes) -> tuple[JsonObject, str]:
     check_document(document, packets_bytes)
     answer = ANSWER_BUILDERS[document["method_version"]](document)
     check_notes_are_used(document, answer)
-    answer |= {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+    return answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+
+
+def verify_standings(packets_bytes: bytes) -> str:
+    """Return the line that says whether the clinical rules were applied again. Raise ValueError if they give another result."""
     try:
-        check_standings(document, answer)
+        check_standings(json.loads(packets_bytes), recompute_answer(packets_bytes))
     except RulesUnavailableError as error:
-        return answer, f"not checked: the clinical standings, because {error}"
-    return answer, STANDINGS_VERIFIED
+        return f"not checked: the clinical standings, because {error}"
+    return "verified: the clinical rules give the standings and warnings"
 
 
 def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> str:
     """Return the line on the clinical rules. Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
-    expected, rules_result = recompute_answer(packets_bytes)
+    expected = recompute_answer(packets_bytes)
     if remove_whitespace(answer_bytes) == render_json(expected).encode():
-        return rules_result
+        return verify_standings(packets_bytes)
     actual = json.loads(answer_bytes)
     differences = [
         f"{key} is {json.dumps(actual.get(key))}, expected {json.dumps(expected.get(key))}"

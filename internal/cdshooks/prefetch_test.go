@@ -252,6 +252,11 @@ func TestExcludingRecordIsSentOrGivesAWarning(t *testing.T) {
 		"coded absence":        {newCodedPanel("LA9634-2"), "", false},
 		"described Karnofsky":  {[]fhir.Object{newNamedResult(5, "local", "Karnofsky", "30 - Severely disabled")}, "ecog 3+", false},
 		"ECOG beside a marker": {newScores("Oncology assessment", "ECOG", "4", "PD-L1 TPS", "60%"), "ecog 3+", false},
+		"beside *1/*1":         {newPanel("DPYD genotype", "*1/*1", "DPYD c.2846A>T", "Heterozygous"), "", true},
+		"benign variant":       {newPanel("DPYD phenotype", "Normal metabolizer", "DPYD c.85T>C", "Heterozygous"), "", false},
+		"DPD test":             {[]fhir.Object{newNamedResult(5, "local", "DPD test", "Reduced to a half")}, "", true},
+		"Karnofsky in words":   {[]fhir.Object{newNamedResult(5, "89243-0", "", "Severely disabled")}, "", true},
+		"ECOG beside a status": {[]fhir.Object{fhir.NewDiseaseStatus(formatDate(5), "Stable disease").With("component", []fhir.Object{newNamedResult(5, "89247-1", "", "4")})}, "ecog 3+", false},
 		"hormone resistance":   {[]fhir.Object{fhir.NewProblem("Z19.2", "")}, "", false},
 		"mention":              {[]fhir.Object{fhir.NewProblem("", "Awaiting kidney transplant")}, "", true},
 	} {

@@ -105,6 +105,12 @@ func parseKey(encoded []byte) (key jose.JSONWebKey, _ error) {
 		return key, err
 	}
 	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	for _, name := range []string{"n", "e", "x", "y"} { // Some providers pad these, although base64url in JOSE has no padding.
+		var text string
+		if json.Unmarshal(members[name], &text) == nil {
+			members[name], _ = json.Marshal(strings.TrimRight(text, "="))
+		}
+	}
 	encoded, _ = json.Marshal(members) // decoded members always encode
 	err := json.Unmarshal(encoded, &key)
 	return key, err

@@ -123,6 +123,14 @@ func TestCertificateOfAKeyIsIgnored(t *testing.T) {
 	require.Equal(t, len(keySet.PublicKeys), 1)
 }
 
+func TestPaddedKeyIsRead(t *testing.T) {
+	var members map[string]string
+	require.NoError(t, json.Unmarshal(require.Value(json.Marshal(jose.JSONWebKey{Key: generateKey().Public()})), &members))
+	members["x"], members["y"] = members["x"]+"=", members["y"]+"="
+	keySet := require.Value(Parse(require.Value(json.Marshal(map[string]any{"keys": []any{members}}))))
+	require.Equal(t, len(keySet.PublicKeys), 1)
+}
+
 // providersByPath is an http.RoundTripper with one provider for each path.
 type providersByPath map[string]*provider
 

@@ -219,17 +219,17 @@ func TestMissedVisitIsNoContact(t *testing.T) {
 }
 
 func TestManyRowsThatOmitTheIDAboveAreRefused(t *testing.T) {
-	for interval, expected := range map[int]bool{2: true, 25: false} {
+	for interval, id := range map[int]string{2: "", 3: "NA", 25: ""} {
 		text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n"
 		for index := range 100 {
 			text += fmt.Sprintf("p%d,LUAD,IV,1,carboplatin,PD,\n", index)
 			if index%interval == 0 {
-				text += ",,IV,2,docetaxel,PD,\n"
+				text += id + ",,IV,2,docetaxel,PD,\n"
 			}
 		}
 		err := getRefusal(readFiles(t, map[string]string{"a.csv": text}, "a.csv", ""))
-		if expected {
-			requireError(t, err, "row 3: patient_id is empty in this row and after 49 more patients")
+		if interval < 20 {
+			requireError(t, err, "row 3: patient_id is empty or a placeholder in this row")
 		} else {
 			require.NoError(t, err)
 		}

@@ -56,6 +56,8 @@ type clinicalRow struct {
 	cells     []clinicalCell
 	// followsFirstRegimen is set for a course row that is not known to belong to the patient's first regimen.
 	followsFirstRegimen bool
+	// statusCells holds those of a patient row, without a target.
+	statusCells []statusCell
 }
 
 type clinicalCell struct {
@@ -99,6 +101,7 @@ func readStudy(path string, files *inputFiles, terms *mapping.Mapping, result *R
 	if err := readStudyFiles(path, files, studyFiles); err != nil {
 		return err
 	}
+	s.assignPatientStatuses()
 	s.addStatuses()
 	if name := s.selectCourseFile(directory); name != "" {
 		studyFiles = append(studyFiles, studyFile{name, s.newCourseHandler})
@@ -177,7 +180,8 @@ func (s *study) newClinicalHandler(table *studyTable, isTimeline bool, handleRow
 
 func (s *study) newPatientHandler(table *studyTable) (func(studyRow) error, error) {
 	positions, err := table.findColumns(0, []string{"OS_STATUS"}, []string{"OS_MONTHS"})
-	if err != nil {
+	statusPositions, statusErr := findStatusColumns(table)
+	if err := errors.Join(err, statusErr); err != nil {
 		return nil, err
 	}
 	s.hasSurvival = !slices.Contains(positions, absentColumn) && !isDeclaredAbsent(s.terms, firstDayColumn+dateLastContact)
@@ -193,6 +197,7 @@ func (s *study) newPatientHandler(table *studyTable) (func(studyRow) error, erro
 				s.result.addNote(row.getLocation(), "the patient has died, but OS_MONTHS is missing, so the death counts for no endpoint")
 			}
 		}
+		patient.statusCells = listStatusCells(row, statusPositions, nil)
 		s.patients[patient.patientID], s.patientRows = patient, append(s.patientRows, patient)
 		return nil
 	})
@@ -299,10 +304,43 @@ func containsAny(text string, words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(text, word) })
 }
 
+// findStatusColumns returns the positions for listStatusCells.
+func findStatusColumns(table *studyTable) ([]int, error) {
+	return table.findColumns(0, []string{"MSI_TYPE", "MSI_STATUS"}, []string{"ER_STATUS"}, []string{"PR_STATUS"}, []string{"HER2_STATUS"})
+}
+
+func listStatusCells(row studyRow, positions []int, target *sample) (cells []statusCell) {
+	for index, gene := range []string{"MSI", "ER", "PR", "ERBB2"} {
+		if text := row.getField(positions[index]); text != "" {
+			cells = append(cells, statusCell{target, gene, row.table.header[positions[index]], strings.Clone(text)})
+		}
+	}
+	return cells
+}
+
+// assignPatientStatuses gives a status of the patient file to the patient's only tumor sample, unless that has its own.
+func (s *study) assignPatientStatuses() {
+	hasStatus := map[statusCell]bool{}
+	for _, cell := range s.statusCells {
+		if !mapping.IsMissingValue(cell.text) || cell.text == "-" {
+			hasStatus[statusCell{target: cell.target, gene: cell.gene}] = true
+		}
+	}
+	for _, patient := range s.patientRows {
+		for _, cell := range patient.statusCells {
+			if samples := s.tumorSamples[patient.patientID]; len(samples) == 1 && !hasStatus[statusCell{target: samples[0], gene: cell.gene}] {
+				cell.target = samples[0]
+				s.statusCells = append(s.statusCells, cell)
+			} else if len(samples) > 1 && !mapping.IsMissingValue(cell.text) {
+				s.result.addNote(patient.source.getLocation(), cell.heading+" is not used, because the patient has several tumor samples; move it to the sample file")
+			}
+		}
+	}
+}
+
 func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error) {
 	positions, err := table.findColumns(1, []string{"SAMPLE_ID"}, []string{"SAMPLE_TYPE"}, []string{"SAMPLE_CLASS"}, []string{"ONCOTREE_CODE"}, []string{"CANCER_TYPE"})
-	statusGenes := []string{"MSI", "ER", "PR", "ERBB2"}
-	statusPositions, statusErr := table.findColumns(0, []string{"MSI_TYPE", "MSI_STATUS"}, []string{"ER_STATUS"}, []string{"PR_STATUS"}, []string{"HER2_STATUS"})
+	statusPositions, statusErr := findStatusColumns(table)
 	if err := errors.Join(err, statusErr); err != nil {
 		return nil, err
 	}
@@ -316,11 +354,7 @@ func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error
 		s.samples[id], s.sampleRows = added, append(s.sampleRows, added)
 		if added.specimen == mapping.SpecimenTumor {
 			s.tumorSamples[clinical.patientID] = append(s.tumorSamples[clinical.patientID], added)
-			for index, gene := range statusGenes {
-				if text := row.getField(statusPositions[index]); text != "" {
-					s.statusCells = append(s.statusCells, statusCell{added, gene, table.header[statusPositions[index]], strings.Clone(text)})
-				}
-			}
+			s.statusCells = append(s.statusCells, listStatusCells(row, statusPositions, added)...)
 		}
 		return nil
 	})

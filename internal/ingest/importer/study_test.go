@@ -262,3 +262,14 @@ func TestAdjuvantCourseOfAStudyIsDroppedUnderAnyHeading(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusInThePatientFileBelongsToTheOnlySample(t *testing.T) {
+	result, err := readFiles(t, map[string]string{
+		patientFile:                   "PATIENT_ID\tBEST_RESPONSE\tER_STATUS\na\tPR\tPositive\nb\tPR\tPositive\nc\tPR\tPositive\n",
+		sampleFile:                    "SAMPLE_ID\tPATIENT_ID\tONCOTREE_CODE\tER_STATUS\na1\ta\tIDC\nb1\tb\tIDC\tNegative\nc1\tc\tIDC\nc2\tc\tIDC\n",
+		"data_timeline_treatment.txt": "PATIENT_ID\tSTART_DATE\tAGENT\na\t0\tdocetaxel\nb\t0\tdocetaxel\n",
+	}, "", "")
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(result.Courses[0].Biomarkers, result.Courses[1].Biomarkers), "[ER:positive] [ER:negative]")
+	requireRemark(t, result.Notes, patientFile+" row 4", "several tumor samples")
+}

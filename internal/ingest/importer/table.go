@@ -195,7 +195,7 @@ func (t *courseTable) checkOmittedIDs() {
 	var rowNumbers []int32
 	isPatient := map[string]bool{}
 	for index := 1; index < len(t.rows); index++ {
-		if row := &t.rows[index]; row.dropReason == describeMissingID("") && row.drugs != nil && t.courses[index-1].PatientID != "" {
+		if row := &t.rows[index]; t.courses[index].PatientID == "" && row.drugs != nil && t.courses[index-1].PatientID != "" {
 			rowNumbers = append(rowNumbers, row.number)
 		}
 	}
@@ -206,7 +206,7 @@ func (t *courseTable) checkOmittedIDs() {
 		isPatient[t.courses[index].PatientID] = true
 	}
 	if 100*len(rowNumbers) > maxPercent*(len(isPatient)-1) {
-		t.result.addError(t.getLocation(int(rowNumbers[0])), fmt.Sprintf("patient_id is empty in this row and after %d more patients, "+
+		t.result.addError(t.getLocation(int(rowNumbers[0])), fmt.Sprintf("patient_id is empty or a placeholder in this row and after %d more patients, "+
 			"so these rows can continue the patient above; write the id in each row, or delete them", len(rowNumbers)-1))
 	}
 }

@@ -242,6 +242,9 @@ func (b *chartBuilder) removeReplacedAssessments() {
 func (b *chartBuilder) addFact(item *record) {
 	read, stated := item.content.Value(), item.dates.Value()
 	origin := Origin{Key: item.key, Date: cmp.Or(b.cleanDate(stated.start), b.cleanDate(stated.recorded))}
+	if read.hasScore {
+		b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
+	}
 	switch read.kind {
 	case kindNone, kindImplication:
 		if !read.isVoidDose { // Its terms matter only to the doses that inherit them.
@@ -261,9 +264,6 @@ func (b *chartBuilder) addFact(item *record) {
 		b.addDose(item, &read)
 	case kindVariant, kindMarkerTest:
 		b.addFindings(item, &read)
-		if read.hasScore {
-			b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
-		}
 	case kindAssessment, kindStageGroup:
 		b.addUnresolvedTerms(item.key, read.reviewItems, true)
 		named, _, exclusion := b.resolveTargets(item, &read)

@@ -58,7 +58,7 @@ type content struct {
 	isVoidDose, isEndedPlan bool
 	// isScoreText is set for a performance status whose name is only partly understood, and whose value is no number.
 	isScoreText bool
-	// hasScore is set for a panel that has a performance status beside its findings.
+	// hasScore is set for a panel that has a performance status beside another fact.
 	hasScore bool
 	// hasInheritedReason is set for a medication whose reason is that of its order.
 	hasInheritedReason bool
@@ -143,6 +143,16 @@ func (r *resource) hasKnownCode() bool {
 }
 
 func (c *Collector) readObservation(item *resource) content {
+	read, score := c.readTumorFact(item), c.readScales(item)
+	if read.kind == kindNone {
+		return cmp.Or(score, read)
+	}
+	read.ecog, read.hasPoorECOG, read.hasScore = score.ecog, score.hasPoorECOG, score.kind != kindNone && (!score.isOtherScale || score.hasPoorECOG)
+	return read
+}
+
+// readTumorFact reads all of an Observation but a performance status.
+func (c *Collector) readTumorFact(item *resource) content {
 	switch {
 	case item.Code.hasCode(diseaseStatusCodes...):
 		if !item.hasCodedValue() {
@@ -150,7 +160,7 @@ func (c *Collector) readObservation(item *resource) content {
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm()), statusRank: getStatusRank(item.Status)}
 	case selectScaleReader(item.Code) != nil:
-		return c.readScales(item)
+		return content{}
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):
@@ -160,12 +170,7 @@ func (c *Collector) readObservation(item *resource) content {
 	case c.identifyTest(item.Code).tokens.hasRole("figo"):
 		return c.readNamedStageGroup(item)
 	}
-	read, score := c.readResult(item), c.readScales(item)
-	if read.kind == kindNone {
-		return cmp.Or(score, read)
-	}
-	read.ecog, read.hasPoorECOG, read.hasScore = score.ecog, score.hasPoorECOG, score.kind != kindNone && (!score.isOtherScale || score.hasPoorECOG)
-	return read
+	return c.readResult(item)
 }
 
 // readResult reads a genomic variant or the tests of an Observation, with their method and specimen.

@@ -36,7 +36,7 @@ type patientTest struct {
 }
 
 var patientTests = []patientTest{
-	{"DPYD", []string{"79719-1"}, lazyregexp.New(`DPYD|DIHYDROPYRIMIDINE DEHYDROGENASE|\bDPD (PHENOTYP|GENOTYP|ACTIVITY|ENZYME|DEFICIEN|STATUS)`), true},
+	{"DPYD", []string{"79719-1"}, lazyregexp.New(`DPYD|DIHYDROPYRIMIDINE DEHYDROGENASE|\bDPD (PHENOTYP|GENOTYP|ACTIVITY|ENZYME|DEFICIEN|STATUS|TEST|SCREEN|RESULT|MUTATION|VARIANT)`), true},
 	{"UGT1A1", nil, lazyregexp.New(`UGT1A1`), true},
 	{"LVEF", strings.Fields("10230-1 18043-0 18044-8 18045-5 18046-3 18047-1 18048-9 18049-7 77889-4 77890-2 77891-0 77892-8 " +
 		"79990-8 79991-6 79992-4 79993-2 8806-2 8807-0 8808-8 8809-6 8810-4 8811-2 8812-0 250908004"),
@@ -225,9 +225,10 @@ func (t patientTest) readMeasurements(values []codedValue, _ bool) (results []pa
 
 // readGenotype returns at most one result, because the values of an Observation describe one genotype. isNamed is true if the Observation names t.
 // The result is read if a value is abnormal, if one states that the whole gene is normal, or if each one is normal.
+// Only a phenotype outweighs an unread variant, because *1/*1 does not cover those without a star name.
 func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientResult {
 	var unreadTexts []string
-	valueCount, isGeneNormal := 0, false
+	valueCount, isGeneNormal, isPhenotypeNormal, hasUnreadVariant := 0, false, false, false
 	for _, value := range values {
 		namesValue := func(test patientTest) bool { return test.isNamedBy(value.Code, value.getValue()) }
 		if !namesValue(t) && (!isNamed || slices.ContainsFunc(patientTests, namesValue) || otherComponentPattern.MatchString(joinNames(value.Code))) {
@@ -241,14 +242,15 @@ func (t patientTest) readGenotype(values []codedValue, isNamed bool) []patientRe
 		case result.isRead:
 			isWholeGene := value.Code.hasCode(t.codes...) || !isOneVariant && slices.ContainsFunc(value.Code.toTerm().Names, wholeGenePattern.MatchString)
 			isGeneNormal = isGeneNormal || isWholeGene && normalPhenotypePattern.MatchString(result.text)
+			isPhenotypeNormal = isPhenotypeNormal || isWholeGene && strings.Contains(strings.ToLower(result.text), "metaboli")
 		case !isOneVariant || !isAbsentVariant(&resource{codedValue: value}):
-			unreadTexts = append(unreadTexts, result.text)
+			unreadTexts, hasUnreadVariant = append(unreadTexts, result.text), hasUnreadVariant || isOneVariant
 		}
 	}
 	if valueCount == 0 {
 		return nil
 	}
-	return []patientResult{{text: strings.Join(unreadTexts, ", "), isRead: isGeneNormal || len(unreadTexts) == 0}}
+	return []patientResult{{text: strings.Join(unreadTexts, ", "), isRead: isPhenotypeNormal || isGeneNormal && !hasUnreadVariant || len(unreadTexts) == 0}}
 }
 
 // selectTerms returns the terms of the latest readable results, or of all if t is inherited, and describes the unread results that can outdate them.

@@ -141,7 +141,7 @@ func (c *Collector) readOtherScale(item *resource) content {
 		scale = "Lansky"
 	}
 	read := c.readScore(mapping.NewTerm(scale + " " + value))
-	read.isOtherScale = true
+	read.isOtherScale, read.isScoreText = true, read.reviewItems != "" && !strings.ContainsAny(value, digits) && !mapping.IsMissingValue(value)
 	if match := describedScorePattern.FindStringSubmatch(value); match != nil && !read.hasPoorECOG {
 		read.hasPoorECOG = mapping.StatesPoorECOG(scale + " " + match[1])
 	}
