@@ -44,7 +44,11 @@ Cells are escalations / one therapy, on the same queries.
 | three disjoint lines, 3% crossover | 27.3 / 6.0 | 35.3 / 3.7 |
 
 With nearly disjoint lines, the lost single suggestions were of a therapy that the other line hardly ever gets.
-TCGA gets as many suggestions as before: 8.6%, and 4.0% when permuted.
+TCGA gets as many suggestions as before: 8.6%, and 4.0% when permuted. `TestPeakTrafficRarelyWaits` has 0.92% of waiting queries.
+With the new seed 31877 and 1,000 trials, the calibration and confounding studies meet every target: at most 2.7% of the sets are wrong for the patient's own line.
+
+`BenchmarkDecision` has 400 packets. Where each therapy has one of three lines, every block takes the logarithm, and `Summarize` of 12 therapies takes 0.63 ms instead of 0.44, or 2.1 instead of 1.4 with three cancer types.
+Its other five cases take at most 3% longer. Those are medians of three alternating runs on one core; one run of the first case took 0.67 ms before the change.
 
 ## What remains
 
