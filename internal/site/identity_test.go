@@ -185,7 +185,9 @@ func TestPatientAuditContinuesAfterALostVersion(t *testing.T) {
 	n.expectPatientCount(getGroupKey(0), 40)
 	var gapCount, laterPacketCount int
 	for _, event := range n.listEvents(archive.AuditFilter{PatientID: getPatientID(0, 0)}) {
-		gapCount += strings.Count(event.Action, "evidence version 1 is lost")
+		if strings.Contains(event.Action, "evidence version 1 is lost") && !event.MissingSince.IsZero() {
+			gapCount++
+		}
 		if event.EvidenceVersion > 1 {
 			laterPacketCount++
 		}

@@ -4,6 +4,6 @@
 
 **Cause.** The filter recomputes each packet from its version, and returned any error of the file.
 
-**Fix.** An absent or corrupt version gives one `gap`, and the export continues. A failed read is still an error.
+**Fix.** An absent or corrupt version gives one `gap` at the end, from its first packet to its last, and the export continues. A failed read is still an error.
 
 **Test.** `TestPatientAuditContinuesAfterALostVersion`.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -51,7 +53,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 		return nil, err
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
-	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID), isLost: map[uint64]bool{}}
+	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID), lostVersionGaps: map[uint64]*audit.Event{}}
 	var uncertainNumber uint64
 	if filter.PatientID != "" {
 		if patient.pseudonyms, uncertainNumber, err = versionStore.ListPatientPseudonyms(patient.patientID); err != nil {
@@ -76,9 +78,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
 		case filter.PatientID != "":
-			if isIncluded, err := patient.isIncluded(event); errors.Is(err, errVersionLost) {
-				event = &audit.Event{Kind: audit.KindGap, Request: audit.Request{Time: event.Time}, Action: err.Error()}
-			} else if !isIncluded {
+			if isIncluded, err := patient.isIncluded(event); !isIncluded {
 				return err
 			}
 		}
@@ -97,6 +97,9 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 		return visitIfSelected(event)
 	})
 	if err == nil {
+		for _, number := range slices.Sorted(maps.Keys(patient.lostVersionGaps)) {
+			imports = append(imports, patient.lostVersionGaps[number])
+		}
 		err = errors.Join(visitImports(math.MaxInt64), headErr)
 	}
 	if err == nil && filter.PatientID != "" && !patient.hasMatched {
@@ -150,8 +153,8 @@ type patientFilter struct {
 	patientID  string
 	pseudonyms []uint64
 	hasMatched bool
-	// isLost holds the evidence versions for which isIncluded has returned errVersionLost.
-	isLost map[uint64]bool
+	// lostVersionGaps spans the events of each evidence version whose file is absent or corrupt.
+	lostVersionGaps map[uint64]*audit.Event
 
 	// The open version: events arrive in order of version, except around a switch.
 	number     uint64
@@ -159,18 +162,20 @@ type patientFilter struct {
 	byRelease  map[evidence.ReleaseID]bool
 }
 
-// errVersionLost is the result for the first event of an evidence version whose file is absent or corrupt.
-var errVersionLost = errors.New("its packets are not listed, and may have counted the patient")
-
 func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
-	if event.Kind == audit.KindAction || f.isLost[event.EvidenceVersion] {
+	if event.Kind == audit.KindAction {
+		return false, nil
+	}
+	if gap := f.lostVersionGaps[event.EvidenceVersion]; gap != nil {
+		gap.Time = event.Time
 		return false, nil
 	}
 	if event.EvidenceVersion != f.number {
 		version, err := f.versions.OpenWithAnyDefinition(event.EvidenceVersion)
 		if disclosure.IsLost(err) {
-			f.isLost[event.EvidenceVersion] = true
-			return false, fmt.Errorf("evidence version %d is lost: %w", event.EvidenceVersion, errVersionLost)
+			cause := fmt.Sprintf("evidence version %d is lost, so its packets are not listed; they may have counted the patient", event.EvidenceVersion)
+			f.lostVersionGaps[event.EvidenceVersion] = &audit.Event{Kind: audit.KindGap, Request: audit.Request{Time: event.Time}, MissingSince: event.Time, Action: cause}
+			return false, nil
 		} else if err != nil {
 			return false, fmt.Errorf("the export by patient needs evidence version %d: %w", event.EvidenceVersion, err)
 		}

@@ -63,7 +63,7 @@ func ReadPatientIDs(input io.Reader) ([]string, error) {
 	for index, row := range rows {
 		switch isBelowHeader := header != nil && index > headerIndex; {
 		case slices.Equal(row.cells, header):
-		case index < headerIndex && isTitle(row.cells[0], idFormats):
+		case index < headerIndex && isTitle(row.cells, column, idFormats):
 		case !isBelowHeader && len(row.cells) == 1:
 			patientIDs = append(patientIDs, row.cells[0])
 		case !isBelowHeader || len(row.cells) > len(header):
@@ -91,9 +91,12 @@ func getFormat(text string) string {
 	}, text))))
 }
 
-// isTitle reports whether a cell above the header is no id. An id can have spaces too, as an NHS number does.
-func isTitle(cell string, idFormats map[string]bool) bool {
-	format := getFormat(cell)
+// isTitle reports whether a row above the header has no id, in its column or alone. An id can have spaces too, as an NHS number does.
+func isTitle(cells []string, column int, idFormats map[string]bool) bool {
+	if column >= len(cells) || cells[column] == "" {
+		column = 0
+	}
+	format := getFormat(cells[column])
 	return strings.Contains(format, " ") && strings.Contains(format, "A") && !idFormats[format]
 }
 

@@ -46,6 +46,9 @@ func TestIDsWithSpacesAboveTheHeaderAreNoTitle(t *testing.T) {
 			t.Errorf("%q gives %q and %v, expected %q", list, patientIDs, err, expected)
 		}
 	}
-	_, err := ReadPatientIDs(strings.NewReader("943 476 5919,Doe\npatient_id,name\n943 476 5920,Roe\n"))
-	require.ErrorContains(t, err, "line 1 has 2 values")
+	// These tables were sorted together with their header.
+	for _, list := range []string{"943 476 5919,Doe\npatient_id,name\n943 476 5920,Roe\n", "Ann Doe,p1\nName,Patient ID\nZoe Roe,p2\n"} {
+		_, err := ReadPatientIDs(strings.NewReader(list))
+		require.ErrorContains(t, err, "line 1 has 2 values")
+	}
 }
