@@ -24,6 +24,9 @@ func (s *site) mergeStoredSettings(stored control.Settings) control.Settings {
 	local := s.settings
 	if s.isDiskCompared && stored.StoreRestoreID < local.StoreRestoreID {
 		local.Revision = max(local.Revision, stored.Revision+1)
+		if stored.Published.Number >= local.Published.Number { // Its packets were sent, and the roster has its number.
+			local.Published = stored.Published
+		}
 	}
 	return control.MergeSettings(stored, local)
 }

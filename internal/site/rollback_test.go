@@ -258,6 +258,9 @@ func TestRunningSiteKeepsItsSettingsOverThoseOfAnAbandonedHistory(t *testing.T) 
 	for limit := range uint64(10) { // The abandoned history gets the higher revision.
 		n.sendCommand(control.Command{BudgetLimit: new(9000 + limit)})
 	}
+	for _, firstIndex := range []int{0, 3} {
+		require.NoError(t, n.withdrawThree(firstIndex))
+	}
 	restoreNewerStore := n.copyStore()
 	s.stop()
 	restoreOlderStore()
@@ -266,7 +269,8 @@ func TestRunningSiteKeepsItsSettingsOverThoseOfAnAbandonedHistory(t *testing.T) 
 	n.launchSite(n.cfg, nil).waitForProblem("Repeat the imports, withdrawals")
 	n.sendCommand(control.Command{Mode: control.ModeEnabled, BudgetLimit: new(uint64(500))})
 	restoreNewerStore()
-	require.Equal(t, n.sendCommand(control.Command{}).Budget.Limit, 500)
+	status := n.sendCommand(control.Command{})
+	require.Equal(t, [2]uint64{status.Budget.Limit, status.EvidenceVersion}, [2]uint64{500, 3})
 }
 
 // formatDistinctPatient returns a row whose record no patient of formatCases has.
@@ -313,4 +317,54 @@ func TestImportThatReplacesALostOneChecksItsWithdrawnPatients(t *testing.T) {
 	_, err = n.tryImport(formatCases(20)+formatDistinctPatient("mrn-7345"), versions.ImportOptions{})
 	require.ErrorContains(t, err, versions.ErrRekeyedIDs.Error())
 	n.importCases(formatCases(20) + formatDistinctPatient("mrn-1001"))
+}
+
+func TestImportRefusesACopyThatArrivesWithItsWithdrawnID(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	n.startSite()
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"mrn-1001"}, true))
+	_, err := n.tryImport(formatCases(20)+formatDistinctPatient("mrn-1001")+formatDistinctPatient("mrn-7345"), versions.ImportOptions{})
+	require.ErrorContains(t, err, "courses and findings of a withdrawn")
+}
+
+// An import compares only new ids with the withdrawn records.
+func TestKnownIssueEarlierCopyOfAWithdrawnPatientCounts(t *testing.T) {
+	t.Parallel()
+	n, cases := newTestNetwork(t), formatCases(20)+formatDistinctPatient("mrn-1001")+formatDistinctPatient("mrn-7345")
+	n.importCases(cases)
+	n.startSite()
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"mrn-1001"}, false))
+	_, err := n.tryImport(cases, versions.ImportOptions{})
+	require.KnownIssue(t, [2]bool{err == nil, errors.Is(err, versions.ErrRekeyedIDs)}, [2]bool{false, true}, [2]bool{true, false})
+}
+
+func TestImportOnAnEmptyDiskIsComparedWithTheStore(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	s.stop()
+	n.restoreSnapshot("")
+	_, err := n.tryImportWithBounds(s, formatCases(20))
+	require.ErrorContains(t, err, versions.ErrBehindStore.Error())
+}
+
+func TestRestoreDoesNotUndoAnImportBeforeTheFirstEnable(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.cfg.StartEnabled = false
+	n.importCases(formatCases(40, 4))
+	s := n.launchSite(n.cfg, nil)
+	s.getBudget()
+	n.sendCommand(control.Command{})
+	backupPath := n.writeBackup()
+	s.stop()
+	n.importAtStoppedSite(s, formatCases(40))
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).getBudget()
+	_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+	require.ErrorContains(t, err, "repeat that import")
 }

@@ -83,6 +83,8 @@ func (s *site) checkReadiness() error {
 	switch openCount, attachedCount, attachErr := s.streams.countStreams(); {
 	case openCount == 0:
 		return errNoCoordinator
+	case attachedCount == 0 && attachErr != nil && errors.Is(view.err, node.ErrNeedsOperator):
+		return fmt.Errorf("no coordinator accepts the site: %w; %w", attachErr, view.err)
 	case attachedCount == 0 && attachErr != nil:
 		return fmt.Errorf("no coordinator accepts the site: %w", attachErr)
 	case attachedCount < openCount && attachErr == nil:

@@ -11,7 +11,7 @@ import (
 // than every record that two patients of the export have in common. The result stops an import, and never links two ids.
 func (m *patientMatcher) findSimilarRecords(candidates []uint64, removedSums map[uint64]bool) (found []uint64) {
 	s := m.stored
-	if len(candidates) == 0 || len(s.WithdrawnSignatures)+len(removedSums) == 0 {
+	if len(candidates) == 0 || len(s.Withdrawn)+len(removedSums) == 0 {
 		return nil
 	}
 	// A record that has left its withdrawn id can have grown since. While the id has it, only an equal record is a copy.
@@ -21,6 +21,11 @@ func (m *patientMatcher) findSimilarRecords(candidates []uint64, removedSums map
 			isWithdrawnSum[record.computeSum()] = true
 		} else {
 			moved.addFingerprint(pseudonym, record)
+		}
+	}
+	for _, pseudonym := range s.Withdrawn { // The export can be the first to have the id, or its whole record.
+		if courses := m.listCourses(pseudonym); len(courses) > 0 {
+			isWithdrawnSum[m.fingerprinter.computeFingerprint(courses).computeSum()] = true
 		}
 	}
 	isCopy := func(courses []cohort.Course) bool {

@@ -90,8 +90,8 @@ type ImportReport struct {
 
 	// lastChangeNumber is disclosure.Version.GetLastChangeNumber.
 	lastChangeNumber uint64
-	// hasPublished is the result of checkImportParent.
-	hasPublished bool
+	// isKnownToStore is the result of checkImportParent.
+	isKnownToStore bool
 }
 
 // Import stores an export as the site's next evidence version. A running site
@@ -171,7 +171,7 @@ func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, 
 	}
 	report.PendingReason = publishErr.Error()
 	current, err := control.ReadLocalSettings(cfg)
-	if err != nil || registerBounds == nil || current.Published.Number == 0 && !report.hasPublished {
+	if err != nil || registerBounds == nil || current.Published.Number == 0 && !report.isKnownToStore {
 		return err
 	}
 	// The store has just responded, so a running site that could not reach it may succeed now.
@@ -215,9 +215,9 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	if err != nil {
 		return nil, err
 	}
-	hasPublished := false
+	isKnownToStore := false
 	if !hasReadStore && !options.IsDryRun {
-		if hasPublished, err = versions.checkImportParent(ctx, current, options.ReadStoredSettings); err != nil {
+		if isKnownToStore, err = versions.checkImportParent(ctx, current, options.ReadStoredSettings); err != nil {
 			return nil, err
 		}
 	}
@@ -245,7 +245,7 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 		return nil, err
 	}
 	// These two checks are the last to need the courses, which take several times the draft's memory.
-	report := &ImportReport{Dropped: export.Dropped, Notes: export.Notes, hasPublished: hasPublished}
+	report := &ImportReport{Dropped: export.Dropped, Notes: export.Notes, isKnownToStore: isKnownToStore}
 	previousUsage := head.ColumnUsage
 	respelledIndex, refreshErr := draft.FindRespelledID(input.Courses), versions.checkRefresh(&head, export.ColumnUsage, &input, draft, options, report)
 	input.Courses, export.Courses = nil, nil

@@ -40,12 +40,12 @@ func (h *Head) CheckImported(current *control.Settings) error {
 
 // checkImportParent keeps an import from taking the number of a published rebuild, which the site could then not repeat.
 // An import must work without the store, so it passes if readStored fails, except after a restore. openPrevious handles a lost head.
-// hasPublished says that the store names a published version, which an old local may lack.
-func (v *Store) checkImportParent(ctx context.Context, local control.Settings, readStored SettingsReader) (hasPublished bool, _ error) {
+// isKnownToStore says that the store has settings of the site, which must then name the import.
+func (v *Store) checkImportParent(ctx context.Context, local control.Settings, readStored SettingsReader) (isKnownToStore bool, _ error) {
 	head, err := v.ReadHead()
 	if durable.IsSystemError(err) {
 		return false, err
-	} else if head.GetName().Number == 0 || readStored == nil {
+	} else if readStored == nil {
 		return false, nil
 	}
 	stored, storeErr := readStored(ctx)
@@ -54,7 +54,7 @@ func (v *Store) checkImportParent(ctx context.Context, local control.Settings, r
 		if err = head.CheckStoredSettings(stored, local); err == nil && len(control.MergeSettings(stored, local).Withdrawn) > len(local.Withdrawn) {
 			err = fmt.Errorf("this disk lacks a confirmed withdrawal; %w", ErrBehindStore)
 		}
-		return stored.Published.Number > 0, err
+		return stored.Revision > 0, err
 	}
 	isRestored, err := durable.FileExists(filepath.Join(v.cfg.DataDir, datadir.RestoredFileName))
 	if isRestored {
