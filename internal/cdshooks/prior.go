@@ -18,6 +18,8 @@ const (
 	cycleDayCount = 28
 	// maxPauseDayCount is the longest time after its last dose for which a new order continues a drug.
 	maxPauseDayCount = 90
+	// maxIntervalDayCount is the longest cycle of a drug that is no depot, and maxDelayDayCount how late its next dose can be.
+	maxIntervalDayCount, maxDelayDayCount = 56, 14
 	// maxDepotDayCount is the longest time that one injection of a GnRH analog lasts.
 	maxDepotDayCount = 182
 	// maxOrderDayCount is how long an open prescription lasts beside a later drug.
@@ -46,6 +48,8 @@ type exposure struct {
 	periodStart timeline.Date
 	// recordedDay is the last day on which a record shows that the drug continues. lastDay can be the estimate for an open order.
 	recordedDay timeline.Date
+	// intervalDayCount is the latest time between two doses, unless that exceeds maxIntervalDayCount.
+	intervalDayCount int32
 	// endDay is the latest stated end.
 	endDay timeline.Date
 	// hasOpenOrder is true if lastDay is such an estimate.
@@ -228,6 +232,9 @@ func (e *exposure) addDose(dose mcode.Dose, lastDay timeline.Date, relapses []ti
 		if !dose.Start.IsAtOrBefore(e.lastDay.AddDays(maxPauseDayCount)) {
 			e.periodStart = dose.Start
 		}
+		if interval := dose.Start.First - e.lastDay.First; e.lastDay.IsKnown && dose.Kind == mcode.Administered && interval > 0 && interval <= maxIntervalDayCount {
+			e.intervalDayCount = interval
+		}
 		if !lastDay.IsBefore(e.lastDay) {
 			e.hasOpenOrder = dose.IsOngoing && dose.Start.IsBefore(lastDay)
 		}
@@ -254,7 +261,8 @@ func (h *history) classifyDrugs(exposures map[string]*exposure, selected []strin
 		}
 	}
 	isRecent := func(given *exposure) bool {
-		return !addsDrug && slices.ContainsFunc(continuedDays, func(day timeline.Date) bool { return day.IsAtOrBefore(given.lastDay.AddDays(cycleDayCount)) })
+		dueDayCount := max(cycleDayCount, given.intervalDayCount+maxDelayDayCount)
+		return !addsDrug && slices.ContainsFunc(continuedDays, func(day timeline.Date) bool { return day.IsAtOrBefore(given.lastDay.AddDays(dueDayCount)) })
 	}
 	var regimenStart timeline.Date
 	for _, given := range exposures {

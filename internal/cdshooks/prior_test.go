@@ -71,7 +71,7 @@ func TestCardNamesEachMedicationThatIsNoPriorTherapy(t *testing.T) {
 		"abbreviation":      {[]fhir.Object{withName("OSIMERT 80MG TAB")}, "OSIMERT", unreadWarning},
 		"code":              {[]fhir.Object{order.With("medicationCodeableConcept", fhir.NewConcept("1721560", ""))}, "1721560", unreadWarning},
 		"absent reason":     {[]fhir.Object{order.With("reasonReference", fhir.NewReferences("Condition/visit"))}, "erlotinib", unreadWarning},
-		"complication":      {[]fhir.Object{order.With("reasonCode", []fhir.Object{{"text": "Pleural effusion"}})}, "erlotinib", unreadWarning},
+		"complication":      {[]fhir.Object{order.With("reasonCode", []fhir.Object{{"text": "Pneumonia"}})}, "erlotinib", unreadWarning},
 		"other indication":  {[]fhir.Object{withReason(withName("rituximab"), "Rheumatoid arthritis")}, "rituximab", omittedLabel},
 		"second cancer":     {[]fhir.Object{order, fhir.NewCancer("skin", "Melanoma")}, "erlotinib", unreadWarning},
 		"undated and open":  {[]fhir.Object{order.With("authoredOn", nil).With("status", "active")}, "erlotinib", unreadWarning},
@@ -170,6 +170,8 @@ func TestContinuedRegimenIsNoPriorTherapy(t *testing.T) {
 	}{
 		"partner for over a year": {"osimertinib", "Lung adenocarcinoma", append(newCycles("pemetrexed", 400, 14), osimertinib), false},
 		"drug for the appetite":   {"osimertinib", "Lung adenocarcinoma", []fhir.Object{osimertinib, newPastOrder(200, "megestrol", "active")}, false},
+		"six-week cycle": {"lenvatinib", "Lung adenocarcinoma", slices.Concat(newCycles("pembrolizumab", 77, 77), newCycles("pembrolizumab", 35, 35),
+			[]fhir.Object{newPastOrder(77, "lenvatinib", "active")}), false},
 		"successor":               {"pemetrexed", "Lung adenocarcinoma", append(newCycles("pemetrexed", 200, 14), osimertinib), true},
 		"depot":                   {"goserelin", "Breast invasive ductal carcinoma", depots, false},
 		"between two depots":      {"letrozole", "Breast invasive ductal carcinoma", depots, false},

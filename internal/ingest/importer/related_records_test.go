@@ -85,6 +85,8 @@ func TestResourceIsReadWithItsRelatedOnes(t *testing.T) {
 			fhir.NewProblem("M06.9", ""), order.With("reasonReference", fhir.NewReferences("Condition/M06.9")),
 			fhir.NewProblem("Z79.899", ""), dose.With("request", request).With("reasonReference", fhir.NewReferences("Condition/Z79.899")),
 		}, alone},
+		"complication":             {withCondition("J90", ""), followed + "erlotinib ?SS []"},
+		"named complication":       {[]fhir.Object{withReason(fhir.Object{"text": "Pleural effusion"})}, followed + "erlotinib ?SS []"},
 		"transplant status":        {withCondition("Z94.0", ""), alone},
 		"unknown Condition":        {withCondition("", "EGFR positive"), "LUAD /1 cisplatin ??S []"},
 		"corrected to progression": {[]fhir.Object{response.With("status", "preliminary"), progression.With("status", "corrected")}, "LUAD /1 cisplatin FSS []"},

@@ -85,12 +85,15 @@ var (
 	statusCodePattern = lazyregexp.New(`^(?:[RVZ]|1[4-9]\d|2[0-3]\d)`)
 	// transplantCodePattern matches the status codes that are a reason for everolimus or sirolimus.
 	transplantCodePattern = lazyregexp.New(`^(?:Z94|Z482|V42)`)
+	// complicationCodePattern and complicationPattern match the effusions, obstructions and compressions that a tumor causes. They are model-labelled.
+	complicationCodePattern = lazyregexp.New(`^(?:J9[0146]|J981|I313|I871|K311|K56|K831|N13[0-3]|G936|G952|M845)`)
+	complicationPattern     = lazyregexp.New(`(?i)^(?:(?:pleural|pericardial) effusion|ascites|(?:(?:small |large )?bowel|intestinal|biliary|airway) obstruction|hydronephrosis|(?:spinal )?cord compression)$`)
 	// reproductionCodePattern matches contraception, fertility treatment and abortion, which use hormonal drugs and methotrexate.
 	reproductionCodePattern = lazyregexp.New(`^(?:Z3[01]|Z332|V2[56])`)
 )
 
-// statesNoDisease reports whether reason, which has tokens, names neither a cancer nor another disease, as "long-term drug therapy" (Z79.899) does.
-// It then says no more than an absent reason.
+// statesNoDisease reports whether reason, which has tokens, names neither a cancer nor another disease, as "long-term drug therapy" (Z79.899) does,
+// or only a complication of a tumor. It then says no more than an absent reason.
 func (c *Collector) statesNoDisease(reason concept, tokens tokenList) bool {
 	_, isDiagnosis := mapping.Lookup(c.mapping.Diagnoses, reason.toTerm())
 	_, isMapped := c.mapping.LookupEntry(mapping.Reasons, reason.toMappingKeys())
@@ -99,11 +102,11 @@ func (c *Collector) statesNoDisease(reason concept, tokens tokenList) bool {
 	}
 	if codes := listICDCodes(reason); len(codes) > 0 {
 		return !slices.ContainsFunc(codes, func(code string) bool {
-			return !statusCodePattern.MatchString(code) && !secondaryCodePattern.MatchString(code) ||
+			return !statusCodePattern.MatchString(code) && !secondaryCodePattern.MatchString(code) && !complicationCodePattern.MatchString(code) ||
 				transplantCodePattern.MatchString(code) || reproductionCodePattern.MatchString(code) || neoplasmCodePattern.MatchString(code)
 		})
 	}
-	return !slices.ContainsFunc(tokens, func(item token) bool { return item.role != roleNeutral })
+	return slices.ContainsFunc(reason.toTerm().Names, complicationPattern.MatchString) || !slices.ContainsFunc(tokens, func(item token) bool { return item.role != roleNeutral })
 }
 
 // classifyOtherCondition sets what a Condition that concerns no cancer means as the reason of a medication.
