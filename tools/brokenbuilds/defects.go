@@ -16,9 +16,14 @@ type defect struct {
 	faults string
 	// test is empty, or the only check of the defect: a test of package endtoend.
 	test string
-	// promise is the one that the checker must report as violated.
+	// scenario, unless it is zero, replaces the random schedules.
+	scenario scenario
+	// promise is empty, or the one that the checker must report as violated.
 	promise string
 }
+
+// scenario is a test without a real cluster.
+type scenario struct{ packagePath, test string }
 
 var defects = []defect{
 	{

@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,7 +51,7 @@ func main() {
 			return err
 		})
 	}
-	for _, current := range defects {
+	for _, current := range slices.Concat(defects, removedFixes) {
 		if !strings.Contains(current.name, *namePart) {
 			continue
 		}
@@ -68,20 +69,35 @@ func main() {
 
 func checkDefect(ctx context.Context, current *defect, checkerName string, conditions []patch, run checker) error {
 	name := current.name + ", " + checkerName
-	if output, err := runPatched(ctx, current, conditions, run); err != nil {
+	runControl := func() ([]byte, error) { return runPatched(ctx, current, conditions, run) }
+	if checkerName == "simulation" && len(conditions) == 0 && current.scenario.test == "" {
+		runControl = runUnpatchedSchedules
+	}
+	if output, err := runControl(); err != nil {
 		return fmt.Errorf("%s: the control build failed: %w\n%s", name, err, output)
 	}
 	output, err := runPatched(ctx, current, slices.Concat(conditions, current.bug), run)
-	finding := regexp.MustCompile(`(-seed \d+: )?promise "` + current.promise + `" was violated.*\n.*`).Find(output)
+	pattern := `(-seed \d+: )?promise "` + current.promise + `" was violated.*\n.*`
+	if current.promise == "" {
+		pattern = `--- FAIL: ` + current.scenario.test + `.*\n.*`
+	}
+	finding := regexp.MustCompile(pattern).Find(output)
 	if err == nil || finding == nil {
-		return fmt.Errorf("%s: no violation of %q was found (error: %v)\n%s", name, current.promise, err, output) //nolint:errorlint // err can be nil.
+		return fmt.Errorf("%s: no output matches %q (error: %v)\n%s", name, pattern, err, output) //nolint:errorlint // err can be nil.
 	}
 	fmt.Printf("%s: the control passed, and %.200s\n", name, strings.Join(strings.Fields(string(finding)), " "))
 	return nil
 }
 
-func runSimulation(ctx context.Context, _ *defect, overlayPath string) ([]byte, error) {
-	return exec.CommandContext(ctx, "go", "test", "-overlay", overlayPath, "-vet=off", "./internal/testbed/simulation", "-run", "^TestSchedules$", "-schedules", "500").CombinedOutput()
+// runUnpatchedSchedules is the control that the defects without conditions share.
+var runUnpatchedSchedules = sync.OnceValues(func() ([]byte, error) { return runPatched(context.Background(), &defect{}, nil, runSimulation) })
+
+func runSimulation(ctx context.Context, current *defect, overlayPath string) ([]byte, error) {
+	arguments := []string{simulationPackage, "-run", "^TestSchedules$", "-schedules", "500"}
+	if selected := current.scenario; selected.test != "" {
+		arguments = []string{selected.packagePath, "-run", "^" + selected.test + "$"}
+	}
+	return exec.CommandContext(ctx, "go", append([]string{"test", "-overlay", overlayPath, "-vet=off"}, arguments...)...).CombinedOutput()
 }
 
 func runProcesses(ctx context.Context, current *defect, overlayPath string) ([]byte, error) {

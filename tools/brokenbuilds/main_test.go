@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryPatchAppliesToTheCurrentSource(t *testing.T) {
-	for _, current := range defects {
+	for _, current := range slices.Concat(defects, removedFixes) {
 		if _, err := overlay.ApplyPatches("../..", slices.Concat(current.conditions, current.processConditions, current.bug)); err != nil {
 			t.Errorf("%s: %v", current.name, err)
 		}
