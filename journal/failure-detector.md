@@ -168,6 +168,19 @@ and an overloaded entry finds no outage, so the wait went on until the sites ret
 
 The two changes were measured only together. The check of the answers did not finish in these runs.
 
+## Total silence
+
+Each case has a history A, in which the brief requires an escalation within the timeout, and a history B, in which the site is healthy. If the entry receives the same messages in both until the deadline, it does the same in both.
+A 503 for B would be one for every dead site or region.
+
+| history B | history A | result |
+|---|---|---|
+| The site, or every node of its region, gets no processor time. | It is paused for a minute. | A process that does not run sends nothing in either. Its kernel acknowledges packets in both. No rule separates them. |
+| The site's uplink delivers nothing during the wait. | It loses power, or is cut off. | No packet of it arrives in either. No rule separates them. |
+| The uplink delivers only part of one write. | The same. | **They differ,** so this is an [open bug](../docs/known-issues.md). A relay can read a reply only with its whole TLS record, of up to 16 KiB. With one record for each reply, the link schedules 20003 and 30319 save no escalation. That was tried only in the simulation: each record costs a system call at every site. |
+| A region reaches no node that the entry hears. | It has lost power, and the store nodes that the entry does not hear, at most two, are dead. | The entry may wait only for a majority of the store, which reports silence in both. A coordinator that still reaches the region could tell; asking all of those is the [first option](#who-witnesses-a-region) above. |
+| A region reaches only a minority of the store, of which the entry hears a node. | It has lost power. | **They differ,** and it is [fixed](bugs/bug-region-heard-by-a-minority-counts-as-down.md). |
+
 ## Soak
 
 An entry's mean resident memory was 87, 112, 134, 139, 146, 149, 149 and 150 MB at intervals of 8 minutes, in an hour with 24 sites at 50 queries/s. Goroutines stayed level.

@@ -59,7 +59,7 @@ so no entry saw the backlog, and hedges filled the credit of all three streams.
 | no hedge while both planned relays lack spare credit | 1 of 280 | yes |
 | no hedge while the second one does | 3 of 560 | no: it is no better, and withholds more hedges |
 
-The remaining failures came from [a backlog that the relay missed](bugs/bug-one-slow-site.md), which is fixed.
+The remaining failures came from [a backlog that the relay missed](bugs/bug-one-slow-site.md), which is fixed. No record shows whether this test was the one that once failed CI's step `detect_coordinator_races`. Ten further runs with the race detector passed on busy cores.
 
 ## Simulated growth
 

@@ -39,14 +39,14 @@ func TestNodesWitnessWhichCoordinatorsAreSilent(t *testing.T) {
 			}
 		}
 	}
-	waitForReports("absent")
+	waitForReports("absent", "entry heard", "relay heard")
 	stopRelay()
-	waitForReports("absent", "relay")
+	waitForReports("absent", "entry heard", "relay")
 	restarted := connect(t.Context(), "relay")
-	waitForReports("absent")
+	waitForReports("absent", "entry heard", "relay heard")
 	var messageCount atomic.Uint64
 	restarted.SetSiteMessageCounter(messageCount.Load)
-	waitForReports("absent", "relay unattached")
+	waitForReports("absent", "entry heard", "relay unattached")
 	messageCount.Add(1)
-	waitForReports("absent")
+	waitForReports("absent", "entry heard", "relay heard")
 }

@@ -37,7 +37,7 @@ var removedFixes = []defect{
 	},
 	{
 		name: "unreachable-region-counts-as-down", scenario: scenario{simulationPackage, "TestRegionSchedules"}, promise: "load",
-		bug: []patch{{entryDirectory + "detector.go", "case d.witnesses.IsDown(peer.name, now):", "case true:"}},
+		bug: []patch{{entryDirectory + "detector.go", "case d.witnesses.IsDown(peer.name, now) && !d.witnesses.IsHeard(peer.name, now):", "case true:"}},
 	},
 	{
 		name: "blocked-sync-counts-as-missing", scenario: scenario{simulationPackage, "TestBlockedSyncOfASiteSavesNoEscalation"}, promise: "load",
@@ -54,7 +54,7 @@ var removedFixes = []defect{
 	},
 	{
 		name: "network-file-not-read-again", scenario: scenario{"./internal/node", "TestFailedLoadOfAnUnchangedNetworkFileIsRepeated"},
-		bug: []patch{{"internal/node/settings.go", "network, err := config.LoadNodeNetwork(", "m.networkContent = content\nnetwork, err := config.LoadNodeNetwork("}},
+		bug: []patch{{"internal/node/settings.go", "network, err := config.LoadNodeNetwork(m.", "m.networkContent = content\nnetwork, err := config.LoadNodeNetwork(m."}},
 	},
 	{
 		name: "follow-up-of-another-query", scenario: scenario{followUpPackage, "TestFollowUpOfAnUnrelatedQueryIsNotListed"},

@@ -36,7 +36,7 @@ const (
 	// peerUnreachable: it does not respond to the entry, and is not known to be down. It may be serving its sites to
 	// other entries, so its silence says nothing about them.
 	peerUnreachable
-	// peerDown: it responds neither to the entry nor to a majority of the store nodes.
+	// peerDown: it responds neither to the entry nor to a majority of the store nodes, and no other one reports that it hears it.
 	peerDown
 )
 
@@ -124,7 +124,7 @@ func (d *detector) getPeerState(peer *peerTracker, now time.Duration) peerState 
 	switch {
 	case peer.conn != nil && peer.conn.isResponding(now):
 		return peerResponding
-	case d.witnesses.IsDown(peer.name, now):
+	case d.witnesses.IsDown(peer.name, now) && !d.witnesses.IsHeard(peer.name, now):
 		return peerDown
 	}
 	return peerUnreachable

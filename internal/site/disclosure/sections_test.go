@@ -230,7 +230,7 @@ func checkSectionHistory(t *testing.T, seed uint64) {
 	}
 }
 
-var sectionSeedCount = flag.Int("section-seeds", 3, "number of histories in TestNoTwoSentPartsAreNear")
+var sectionSeedCount = flag.Int("section-seeds", 8, "number of histories in TestNoTwoSentPartsAreNear")
 
 // newEqualCourses returns one course for each of the patients prefix0 onwards.
 func newEqualCourses(prefix string, patientCount int, cancerType, therapy string, biomarkers ...string) (courses []cohort.Course) {
@@ -283,7 +283,7 @@ func TestBlocksOfAPacket(t *testing.T) {
 func TestExclusionsEqualAnIndependentCount(t *testing.T) {
 	t.Parallel()
 	var excludedCount, alteredCount int
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		courses := generateCourses(rand.New(rand.NewPCG(seed, 8)), 0, 400)
 		version := buildVersion(t, nil, courses)
 		membership := version.NewMembership(listPatientIDs(courses)...)

@@ -33,6 +33,8 @@ const (
 	ReportLifetime = time.Second
 	// unattachedSuffix marks an unattached coordinator in a report. No name has a space, so an earlier release ignores that element.
 	unattachedSuffix = " unattached"
+	// heardSuffix likewise marks any other coordinator that has responded to its previous probe.
+	heardSuffix = " heard"
 )
 
 // Witness holds a store node's probes. The zero value is ready for use.
@@ -44,8 +46,8 @@ type probeState struct {
 	unansweredSince time.Duration
 	nextProbeAt     time.Duration
 	roundTrip       time.Duration
-	// isUnattached is that of the last response, unless the probes have paused since.
-	isUnattached bool
+	// isHeard is set by a response until a probe is overdue, and isUnattached is that of the last one. A gap in the probes clears both.
+	isHeard, isUnattached bool
 }
 
 // ListSilent returns Report.SilentNames for names. It calls sendProbe for each probe that is
@@ -58,7 +60,10 @@ func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(n
 	for _, name := range names {
 		state := w.probesByName[name]
 		if now >= state.nextProbeAt {
-			state.isUnattached = state.isUnattached && now < state.nextProbeAt+ReportLifetime
+			if now >= state.nextProbeAt+ReportLifetime {
+				state.isHeard, state.isUnattached = false, false
+			}
+			state.isHeard = state.isHeard && (state.unansweredCount == 0 || now < state.unansweredSince+state.roundTrip+probeInterval)
 			if state.unansweredCount == 0 {
 				state.unansweredSince = now
 			}
@@ -66,10 +71,13 @@ func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(n
 			state.nextProbeAt, state.roundTrip = now+probeInterval, sendProbe(name)
 			w.probesByName[name] = state
 		}
-		if state.unansweredCount >= minProbeCount && now-state.unansweredSince >= silenceTimeout+state.roundTrip {
+		switch {
+		case state.unansweredCount >= minProbeCount && now-state.unansweredSince >= silenceTimeout+state.roundTrip:
 			silentNames = append(silentNames, name)
-		} else if state.isUnattached {
+		case state.isUnattached:
 			silentNames = append(silentNames, name+unattachedSuffix)
+		case state.isHeard:
+			silentNames = append(silentNames, name+heardSuffix)
 		}
 	}
 	slices.Sort(silentNames)
@@ -79,7 +87,7 @@ func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(n
 // RecordResponse takes the named coordinator's response to a probe.
 func (w *Witness) RecordResponse(name string, isUnattached bool) {
 	if state, isProbed := w.probesByName[name]; isProbed {
-		state.unansweredCount, state.isUnattached = 0, isUnattached
+		state.unansweredCount, state.isHeard, state.isUnattached = 0, true, isUnattached
 		w.probesByName[name] = state
 	}
 }
@@ -95,7 +103,7 @@ func (w *Witness) RecordConnection(name string) {
 type Report struct {
 	// NodeIndex is below NodeCount, the size of the store.
 	NodeIndex, NodeCount int
-	// SilentNames holds the names that have ignored their probes, and each unattached one with unattachedSuffix. It is sorted.
+	// SilentNames holds the names that have ignored their probes, and others with unattachedSuffix or heardSuffix. It is sorted.
 	// It is empty for a node that is no witness, which so never declares a coordinator down.
 	SilentNames []string
 }
@@ -138,6 +146,13 @@ func (t *Tally) HasQuorum(now time.Duration) bool {
 // IsDown reports whether the current reports of a majority list the named coordinator as silent.
 func (t *Tally) IsDown(name string, now time.Duration) bool {
 	return t.hasMajority(now, func(silentNames []string) bool { return containsName(silentNames, name) })
+}
+
+// IsHeard reports whether any node has heard the named coordinator, by a report to one of the last two polls.
+func (t *Tally) IsHeard(name string, now time.Duration) bool {
+	return slices.ContainsFunc(t.reports, func(report timedReport) bool {
+		return now < report.expiresAt-ReportLifetime/2 && containsName(report.silentNames, name+heardSuffix)
+	})
 }
 
 // IsDownOrUnattached reports whether the current reports of a majority show that the named coordinator serves no site.

@@ -14,10 +14,10 @@ type probedWitness struct {
 }
 
 func (w *probedWitness) isSilent(now time.Duration) bool {
-	return len(w.ListSilent([]string{"relay"}, now, func(string) time.Duration {
+	return containsName(w.ListSilent([]string{"relay"}, now, func(string) time.Duration {
 		w.probeCount++
 		return roundTrip
-	})) == 1
+	}), "relay")
 }
 
 func TestManyAskersShareTheProbesOfASilentCoordinator(t *testing.T) {

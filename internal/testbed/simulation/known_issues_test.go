@@ -127,3 +127,9 @@ func TestKnownIssueIdleEntryFailsQueriesAfterAStoreOutage(t *testing.T) {
 	require.NoError(t, busyResult.err)
 	require.KnownIssue(t, idleResult.err != nil, false, true)
 }
+
+// In these schedules an uplink of 2,000 bytes/s carries one write during a whole query.
+func TestKnownIssueSlowWriteOfASiteCountsAsSilence(t *testing.T) {
+	t.Parallel()
+	require.KnownIssue(t, len(listEscalatingSeeds(t, 20003, 30319)) > 0, false, true)
+}

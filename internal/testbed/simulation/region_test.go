@@ -281,3 +281,22 @@ func TestRegionThatFewOfManyCoordinatorsReachCausesNoEscalation(t *testing.T) {
 		t.Error("no query was refused, so every entry reached the region")
 	}
 }
+
+// The region of a needed site keeps its own store node and the path to one other, which the entry reaches too. The checker rejects an escalation.
+func TestRegionThatOneStoreNodeHearsCausesNoEscalation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, storeNodeCount, datasetCount, nil)
+	var results []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		for otherIndex := 1; otherIndex < storeNodeCount-1; otherIndex++ {
+			c.setPathCut(0, otherIndex, true)
+		}
+		for range 30 {
+			results = append(results, c.submitQuery(c.findCoordinator("r002-c0"), c.newQuery(rareIndex)))
+			driver.sleep(500 * time.Millisecond)
+		}
+		c.waitForResults(driver)
+	}))
+	require.Equal(t, summarizeLatency(results).failureCount, len(results))
+}
