@@ -66,6 +66,13 @@ def edit_file(path: Path, pattern: str, replacement: str) -> None:
     path.write_text(text)
 
 
+def is_stopped(pid: int) -> bool:
+    try:
+        return all(path.read_text().rsplit(") ", 1)[1][0] == "T" for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:  # A thread has just exited.
+        return False
+
+
 class Cluster:
     """A copy of a template. With entry_count, that many coordinators of evenly spaced regions form an entry tier."""
 
@@ -115,8 +122,7 @@ class Cluster:
     def wait_until_paused(self, nodes: list[Node]) -> None:
         """Return when every thread has stopped, which one in a disk operation delays."""
         for node in nodes:
-            tasks = Path(f"/proc/{self.processes[node].pid}/task")
-            while self.processes[node].poll() is None and any(path.read_text().rsplit(") ", 1)[1][0] != "T" for path in tasks.glob("*/stat")):
+            while self.processes[node].poll() is None and not is_stopped(self.processes[node].pid):
                 time.sleep(0.01)
 
     def resume_nodes(self, nodes: list[Node]) -> None:

@@ -15,6 +15,7 @@ import json
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,14 @@ class EventLog:
 
     def write_failure(self, check: str, description: str) -> None:
         self.write_event("failure", {"check": check, "description": description})
+
+    @contextmanager
+    def catch_failure(self, check: str) -> Iterator[None]:
+        """Log a RuntimeError as a violation of check, so that the rest of the record is still written."""
+        try:
+            yield
+        except RuntimeError as error:
+            self.write_failure(check, str(error))
 
 
 def read_events(path: Path, required_text: bytes = b"") -> Iterator[tuple[str, Any]]:

@@ -98,7 +98,8 @@ class FaultInjector:
         else:
             self.restart_nodes(method, target.nodes)
         silenced_sites = self.list_silenced_sites(target)
-        self.cluster.wait_until_ready(target.nodes + silenced_sites)
+        with self.log.catch_failure("node/ready"):
+            self.cluster.wait_until_ready(target.nodes + silenced_sites)
         period = {"start": start, "end": get_time_ms()}
         self.log.write_event("fault", period | {"name": name, "may_fail": not self.is_tolerated(target), "nodes": [node.name for node in target.nodes]})
         self.log.write_event("silence", period | {"sites": [site.name for site in silenced_sites], "loses_audit_rows": method in RESTART_METHODS})

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from clinicians import Clinicians
 from cluster import Cluster, Node
-from events import AUDIT_DIRECTORY_NAME, HISTORY_FILE_NAME, SAMPLE_DIRECTORY_NAME, read_events
+from events import AUDIT_DIRECTORY_NAME, SAMPLE_DIRECTORY_NAME, read_events
 
 THREAD_COUNT = 24
 FOLLOW_UP_TIMEOUT_SECONDS = 60
@@ -40,10 +40,10 @@ def list_escalated_ids(history_file: Path) -> list[str]:
     return sorted(query_ids)
 
 
-def read_answers(clinicians: Clinicians, record_directory: Path, recomputed_count: int) -> None:
-    """Read every id of clinicians, and up to MAX_ESCALATION_COUNT escalations of the other load. Keep a sample for the Python verifier."""
+def read_answers(clinicians: Clinicians, escalated_ids: list[str], record_directory: Path, recomputed_count: int) -> None:
+    """Read every id of clinicians, and up to MAX_ESCALATION_COUNT of escalated_ids. Keep a sample for the Python verifier."""
     generator, token = random.Random(clinicians.seed), clinicians.cluster.manifest["tokens"]["auditor"]
-    own_ids, escalated_ids = sorted(clinicians.submitted_ids | clinicians.derived_ids), list_escalated_ids(record_directory / HISTORY_FILE_NAME)
+    own_ids = sorted(clinicians.submitted_ids | clinicians.derived_ids)
     print(f"Reading {len(own_ids)} ids, and at most {MAX_ESCALATION_COUNT} of the {len(escalated_ids)} escalations of `load record`")
     sample_ids, sample_directory = set(generator.sample(own_ids, min(recomputed_count, len(own_ids)))), record_directory / SAMPLE_DIRECTORY_NAME
     sample_directory.mkdir()

@@ -70,5 +70,6 @@ class Officers:
         actions: list[Callable[[Node], None]] = [self.withdraw_patients, self.import_patients, lambda site: self.pause_site(site, stop)]
         action_count = 0
         while not stop.wait(2):
-            actions[action_count % len(actions)](self.generator.choice(self.changing_sites))
+            with self.log.catch_failure("site/command"):
+                actions[action_count % len(actions)](self.generator.choice(self.changing_sites))
             action_count += 1

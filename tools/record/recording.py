@@ -17,11 +17,13 @@ from clinicians import Clinicians
 from cluster import Cluster
 from events import EVENT_FILE_NAME, HISTORY_FILE_NAME, EventLog, JsonObject, get_time_ms
 from faults import FaultInjector, pause_random_sites
-from final_reads import export_audit_logs, read_answers, wait_for_follow_ups
+from final_reads import export_audit_logs, list_escalated_ids, read_answers, wait_for_follow_ups
 from officers import Officers
 from template import copy_template
 
 CLINICIAN_RATE_SHARE = 0.1
+# `oncopool load record` generates its traffic and signs its requesters in within this time.
+LOAD_PREPARATION_SECONDS = 15
 # The load has this many seconds before the first fault, and as many for the faults that recover late.
 MARGIN_SECONDS = 15
 # All nodes crash this long before the end of the load.
@@ -53,13 +55,16 @@ def generate_profiles(binary: Path, seed: int) -> list[JsonObject]:
 
 
 def start_load(cluster: Cluster, record_directory: Path, options: RecordOptions, duration: float) -> subprocess.Popen[bytes]:
-    """Start `oncopool load record`, with an issued token for revoke_token."""
+    """Start `oncopool load record`, with an issued token for revoke_token. Return at its first query."""
     token_file = record_directory / "issued.token"
     token_file.write_text(cluster.run_until_success("token", "issue", "--dir", cluster.directory, "--hospital=local", "--subject=issued", "--role=auditor"))
-    time.sleep(5)  # Every coordinator has a change of the tokens within this time.
-    return subprocess.Popen([
+    start_time = int(time.time()) + LOAD_PREPARATION_SECONDS
+    process = subprocess.Popen([
         cluster.binary, "load", "record", "--cluster", cluster.directory, "--history", record_directory / HISTORY_FILE_NAME, "--issued-token-file", token_file,
-        f"--rate={options.rate * (1 - CLINICIAN_RATE_SHARE)}", f"--duration={duration}s", f"--seed={options.seed}", "--burst-share=0.2"])
+        f"--rate={options.rate * (1 - CLINICIAN_RATE_SHARE)}", f"--duration={duration}s", f"--seed={options.seed}", "--burst-share=0.2",
+        f"--start-at={start_time}"])
+    time.sleep(start_time - time.time())
+    return process
 
 
 def revoke_token(cluster: Cluster, log: EventLog, duration: float) -> None:
@@ -99,6 +104,8 @@ def run_loads(clinicians: Clinicians, officers: Officers, injector: FaultInjecto
         ]
         try:
             time.sleep(MARGIN_SECONDS * 2 / 3)
+            if load.poll() is not None:
+                raise RuntimeError(f"load record exited with {load.returncode} at its start")
             revoke_token(cluster, log, duration)
             run_faults(injector, options, start_time + MARGIN_SECONDS, start_time + duration - FINAL_CRASH_SECONDS)
         finally:
@@ -108,6 +115,22 @@ def run_loads(clinicians: Clinicians, officers: Officers, injector: FaultInjecto
         future.result()
     if load.wait():
         raise RuntimeError(f"load record exited with {load.returncode}")
+
+
+def run_final_reads(clinicians: Clinicians, record_directory: Path, options: RecordOptions) -> None:
+    cluster, history_file = clinicians.cluster, record_directory / HISTORY_FILE_NAME
+    print_progress("Waiting for the follow-ups")
+    with ThreadPoolExecutor(1) as executor:
+        # The executor's single thread has read history_file before `load check` appends to it.
+        escalated_ids = executor.submit(list_escalated_ids, history_file)
+        wait_for_follow_ups(clinicians)
+        # `load check` ends with the last samples of the budgets. Follow-ups spend points, and reads do not.
+        check = executor.submit(
+            cluster.run_command, "load", "check", "--cluster", cluster.directory, "--history", history_file, f"--check-sample={CHECK_SAMPLE_SHARE}")
+        read_answers(clinicians, escalated_ids.result(), record_directory, options.recomputed_count)
+    print_progress(check.result().stdout.strip())
+    if check.result().returncode:
+        clinicians.log.write_failure("load check", check.result().stderr)
 
 
 def stop_cluster(cluster: Cluster, log: EventLog) -> None:
@@ -140,18 +163,7 @@ def write_record(binary: Path, template_directory: Path, record_directory: Path,
         officers.lower_limits()
         run_loads(clinicians, officers, injector, record_directory, options)
 
-        print_progress("Waiting for the follow-ups")
-        cluster.wait_until_ready(cluster.nodes)
-        wait_for_follow_ups(clinicians)
-        with ThreadPoolExecutor(1) as executor:
-            # `load check` ends with the last samples of the budgets. Reads spend none, so both can run together.
-            future = executor.submit(
-                cluster.run_command, "load", "check", "--cluster", cluster.directory, "--history", record_directory / HISTORY_FILE_NAME,
-                f"--check-sample={CHECK_SAMPLE_SHARE}")
-            read_answers(clinicians, record_directory, options.recomputed_count)
-        print_progress(future.result().stdout.strip())
-        if future.result().returncode:
-            log.write_failure("load check", future.result().stderr)
+        run_final_reads(clinicians, record_directory, options)
         other_sites = random.Random(options.seed).sample(cluster.sites, min(AUDITED_SITE_COUNT, len(cluster.sites)))
         export_audit_logs(cluster, list({*officers.changing_sites, *officers.limited_sites, *other_sites}), record_directory)
         stop_cluster(cluster, log)

@@ -36,7 +36,8 @@ def prepare_template(binary: Path, directory: Path, site_count: int, region_coun
 
 def copy_file(source: str, destination: str) -> None:
     """Link the large files that no node modifies in place, if both paths are on one file system."""
-    if source.endswith((".evidence", ".sst")) and os.stat(source).st_dev == os.stat(os.path.dirname(destination)).st_dev:
+    is_immutable = source.endswith((".evidence", ".sst")) or Path(source).parent.name == "catalogs"
+    if is_immutable and os.stat(source).st_dev == os.stat(os.path.dirname(destination)).st_dev:
         os.link(source, destination)
     elif Path(source).is_file():  # A running site also has a socket.
         shutil.copy2(source, destination)
