@@ -119,4 +119,19 @@ Where a row names mutants, each new test fails with its mutant.
 ## A control that expects a leader of one line
 
 `coverage/outdated-packet-hides-later-courses` expects the taxane alone, for a profile without a line, although only second-line patients had it. Method 5 now [suggests it beside the best therapy of the first line](confined-therapies.md), so the script's control fails.
-A copy whose control asks only that the set has the taxane keeps the script's own check. It finds 0 of 6 wrong answers now, and 6 of 6 with fc7bf43e. No second reader has checked that copy.
+A copy whose control asks only that the set has the taxane keeps the script's own check. It finds 0 of 6 wrong answers now, and 6 of 6 with fc7bf43e.
+
+A second model, which wrote neither the change nor that copy, reviewed both. **The script's control is wrong, and its check is not.** No patient of the script had the taxane in the first line,
+so the data cannot show that it is better there, and the specification requires the pair. The control only has to establish that complete evidence suggests the taxane.
+
+The copy's check is unchanged, but its control would also accept a set with the fluoropyrimidine. The replacement therefore accepts only the taxane alone or with platinum.
+A further variant keeps the original control and moves the later courses to the first line, which removes the confinement. It shows that the pass does not come from the larger set.
+
+| script | fc7bf43e | method 5 |
+|---|---|---|
+| the original | fails, 6 of 6 wrong | stops at its control |
+| the author's copy | fails, 6 of 6 | passes, 0 of 6 |
+| **the replacement** | fails, 6 of 6 | passes, 0 of 6 |
+| the original control, with the later courses in the first line | fails, 6 of 6 | passes, 0 of 6; the taxane is suggested alone |
+
+Each ran once. Under method 5 the entry asks again, and the packets have 1,860 of the 1,980 courses, against 1,320 with fc7bf43e.
