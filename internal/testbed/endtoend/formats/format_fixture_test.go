@@ -45,13 +45,16 @@ func TestWriteFormatFixture(t *testing.T) {
 	}
 	s := harness.NewShell(t)
 	createAuthorityFixture(s)
-	content, err := json.MarshalIndent(createClusterFixture(s), "", " ")
+	expected := createClusterFixture(s)
+	expected.Recovered = createRecoveredFixture(newRecoveredShell(s))
+	content, err := json.MarshalIndent(expected, "", " ")
 	require.NoError(t, err)
 	s.WriteFile(expectedFileName, string(content))
 	// Process logs hold paths of this machine, and site-backup.zip has the format of a refresh's backup.
 	for _, pattern := range []string{"*.log", "*.token", "cluster/nodes/*/node.log", "cluster/nodes/*/backups/*"} {
 		paths, _ := filepath.Glob(s.GetPath(pattern))
-		for _, path := range paths {
+		recoveredPaths, _ := filepath.Glob(s.GetPath(recoveredDirectory + "/" + pattern))
+		for _, path := range append(paths, recoveredPaths...) {
 			require.NoError(t, os.Remove(path))
 		}
 	}
@@ -90,7 +93,11 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 	s.Run("token revoke --dir cluster " + strings.Fields(firstRow)[0])
 	expected.ValidToken, expected.BlockedToken = issueToken("valid"), issueToken("blocked")
 	s.Run("token block local/blocked --dir cluster")
-	lesseeToken := issueToken("lessee")
+	issueToken("unblocked")
+	s.Run("token block " + unblockedRequester + " --dir cluster")
+	s.Run("token unblock " + unblockedRequester + " --dir cluster")
+	s.WriteFile("denied.token", issueToken("denied"))
+	lesseeToken := issueToken("Lessee") // The index of recent answers folds the letter case.
 	removeIssuedTokenExpiry(s)
 
 	s.Run("query --cluster cluster --biomarker TP53")
@@ -100,6 +107,7 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 	s.Run("site floor 4" + fixtureSiteFlag)
 	s.Run("site budget --limit 5000 --yearly-allowance 300" + fixtureSiteFlag)
 	s.Run("site deny local/denied" + fixtureSiteFlag)
+	s.Run("query --biomarker TP53 --token-file denied.token --cluster cluster") // adds a refusal to the audit log
 	s.Run("site noise 1" + formatSiteFlag("r01-s002"))
 	importLaterExports(s)
 	// The killed coordinator must hold no lease of ValidToken, which would count as further profiles once it has expired.
@@ -126,7 +134,7 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 	expected.RequesterProfileCount = len(expected.Queries) - 3 // The endpoint, prior therapies and the level make no further profile.
 	addCompletedFollowUp(s, cluster, expected)
 	addStaleReplay(s, cluster, expected)
-	for _, text := range []string{`"suggestion"`, `"insufficient_evidence"`, `"blocks":[{`, `"withheld":[{`, `"drugs":["`, `"unsent_bound"`, `"` + definedRegimen + `"`} {
+	for _, text := range []string{`"suggestion"`, `"insufficient_evidence"`, `"blocks":[{`, `"withheld":[{`, `"drugs":["`, `"unsent_bound"`, `"unpaid_sections"`, `"` + definedRegimen + `"`} {
 		if !slices.ContainsFunc(expected.Queries, func(query harness.SavedQuery) bool { return strings.Contains(query.Answer+query.Packets, text) }) {
 			s.T.Fatalf("no document of the fixture contains %s", text)
 		}
@@ -146,7 +154,12 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 		expected.Outputs[commandLine] = s.Run(commandLine)
 	}
 	up.Stop(syscall.SIGTERM)
+	removeClusterExpiry(s)
+	return expected
+}
 
+// removeClusterExpiry rewrites the certificates and the token file of a stopped cluster.
+func removeClusterExpiry(s *harness.Shell) {
 	removeCertificateExpiry(s, "cluster/root.pem", "cluster")
 	records, err := auth.LoadTokenFile(s.GetPath("cluster/tokens.json"))
 	require.NoError(s.T, err)
@@ -154,15 +167,19 @@ func createClusterFixture(s *harness.Shell) *expectedState {
 		records[index].ExpiresAt = validityEnd
 	}
 	require.NoError(s.T, auth.WriteTokenFile(s.GetPath("cluster/tokens.json"), records))
-	return expected
+}
+
+// connectToStore returns an operator's client of the running cluster's store, which lasts as long as ctx.
+func connectToStore(ctx context.Context, s *harness.Shell) kv.Client {
+	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.GetPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
+	return storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.GetPath("cluster/network.toml"))))
 }
 
 // removeIssuedTokenExpiry rewrites the running cluster's token registry, because `token issue` grants at most a year.
 func removeIssuedTokenExpiry(s *harness.Shell) {
 	ctx, cancel := context.WithTimeout(s.T.Context(), time.Minute)
 	defer cancel()
-	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.GetPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
-	store := storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.GetPath("cluster/network.toml"))))
+	store := connectToStore(ctx, s)
 	for _, key := range require.Value(store.ListRegisters(ctx, kv.DirectoryPrefix+"tokens")) {
 		require.Value(kv.UpdateRegister(ctx, store, key, func(data []byte) ([]byte, error) {
 			var registry auth.Registry

@@ -83,11 +83,15 @@ func importLaterExports(s *harness.Shell) {
 	s.Run("site refresh" + formatSiteFlag(refreshedSite))
 }
 
-// addStaleReplay lowers the limit of refreshedSite to what it has spent, so it must follow every query that costs points.
+// addStaleReplay lowers the limit of refreshedSite to what it has spent, and adds an outdated packet and an unpaid section.
+// It must follow every other query that costs points.
 func addStaleReplay(s *harness.Shell, cluster *manifest.Manifest, expected *expectedState) {
 	s.Run(fmt.Sprint("site budget --limit ", readSpentPoints(s, cluster)[refreshedSite], formatSiteFlag(refreshedSite)))
-	const flags = "--cancer-type " + staleCancerType
-	expected.Queries = append(expected.Queries, s.ReadQuery(cluster, s.SubmitQuery("--query-id stale "+flags).QueryID, flags))
+	// All added patients have NOTCH1, so that packet is free, unlike its block of staleCancerType.
+	for _, query := range []harness.SavedQuery{{ID: "stale", Flags: "--cancer-type " + staleCancerType}, {ID: "unpaid-sections", Flags: "--biomarker NOTCH1"}} {
+		s.SubmitQuery("--query-id " + query.ID + " " + query.Flags)
+		expected.Queries = append(expected.Queries, s.ReadQuery(cluster, query.ID, query.Flags))
+	}
 }
 
 // readSiteStatuses returns the members of each site's status that only a command changes, by site and path.

@@ -1,11 +1,14 @@
 package formats
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
+	"time"
 
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
@@ -16,9 +19,10 @@ import (
 // This file adds to a fixture the store's records that ordinary queries do not leave, and reads them back.
 
 const (
-	explainCommand = "explain --json escalated --cluster cluster"
-	recentCommand  = "get --recent --json --token-file lessee.secret --cluster cluster"
-	definedRegimen = "own regimen"
+	explainCommand     = "explain --json escalated --cluster cluster"
+	recentCommand      = "get --recent --json --token-file lessee.secret --cluster cluster"
+	definedRegimen     = "own regimen"
+	unblockedRequester = "local/unblocked"
 )
 
 // changeDefinitionAndMembers adds a therapy and a regimen list, and replaces store-2. It returns the new store node.
@@ -60,4 +64,11 @@ func requireRecords(s *harness.Shell, expected *expectedState) {
 		s.RequireEqual("the output of "+commandLine, s.Run(commandLine), output)
 	}
 	s.Run("query --biomarker TP53 --token-file lessee.secret --cluster cluster")
+}
+
+// requireEndedBlock reads the registry itself, because the follow-ups that an ended block concerns expire anyway.
+func requireEndedBlock(s *harness.Shell) {
+	ctx, cancel := context.WithTimeout(s.T.Context(), time.Minute)
+	defer cancel()
+	s.RequireEqual("the ended blocks", require.Value(auth.ReadRegistry(ctx, connectToStore(ctx, s))).UnblockedRequesters, []string{unblockedRequester})
 }

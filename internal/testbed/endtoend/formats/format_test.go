@@ -59,6 +59,9 @@ type expectedState struct {
 	// SiteStatuses is the result of readSiteStatuses.
 	SiteStatuses                       map[string]any
 	CompletedFollowUp, PendingFollowUp client.FollowUp
+
+	// Recovered is nil in the fixtures before 005.
+	Recovered *recoveredState
 }
 
 // exportCommands print stored data without changing it.
@@ -70,7 +73,7 @@ var exportCommands = []string{
 func forEachEarlierFixture(t *testing.T, test func(*harness.Shell, *expectedState)) {
 	forEachFixture(t, func(s *harness.Shell, expected *expectedState) {
 		if expected.NetworkVersion >= 4 {
-			s.T.Skip("the fixture has network version 4")
+			s.T.Skip("the fixture has network version 4 or later")
 		}
 		test(s, expected)
 	})
@@ -180,6 +183,9 @@ func TestStoredFormatsResume(t *testing.T) {
 		s.RequireEqual("the spent budget", readSpentPoints(s, cluster), expected.SpentPoints)
 		requireQueries(s, cluster, expected)
 		requireRecords(s, expected)
+		if expected.NetworkVersion >= 5 {
+			requireEndedBlock(s)
+		}
 		sessionURL := cluster.ListAPIURLs()[0] + "/v1/session"
 		s.FetchBody(sessionURL, expected.ValidToken, http.StatusOK)
 		s.FetchBody(sessionURL, expected.RevokedToken, http.StatusUnauthorized)
@@ -213,13 +219,19 @@ func TestStoredStateOfNetworkVersion4Resumes(t *testing.T) {
 	})
 }
 
+// restoreStore replaces the disks of a stopped cluster's store by the directory store-backup.
+func restoreStore(s *harness.Shell) {
+	for _, name := range []string{"store-0", "store-1", "store-2", "store-3"} {
+		require.NoError(s.T, os.RemoveAll(s.GetPath(formatNodePath(name, "data"))))
+	}
+	s.Run("store restore store-backup --config cluster/nodes/store-0/node.toml")
+	s.Run("store init --config cluster/nodes/store-1/node.toml")
+}
+
 func TestStoredFormatsRestore(t *testing.T) {
 	forEachFixture(t, func(s *harness.Shell, expected *expectedState) {
-		for _, name := range []string{"store-0", "store-1", "store-2", "store-3", fixtureSite} {
-			require.NoError(s.T, os.RemoveAll(s.GetPath("cluster/nodes/"+name+"/data")))
-		}
-		s.Run("store restore store-backup --config cluster/nodes/store-0/node.toml")
-		s.Run("store init --config cluster/nodes/store-1/node.toml")
+		restoreStore(s)
+		require.NoError(s.T, os.RemoveAll(s.GetPath(formatNodePath(fixtureSite, "data"))))
 		s.Run("site restore site-backup.zip" + fixtureSiteFlag)
 		auditCommand := "site audit" + fixtureSiteFlag
 		addedRows, hasAllRows := strings.CutPrefix(s.Run(auditCommand), expected.Outputs[auditCommand])
