@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -207,4 +209,16 @@ func TestBoundExcessIgnoresAnotherFileWithTheRegisteredNumber(t *testing.T) {
 	if excess := n.readRegistration().BoundExcess; excess < 30 {
 		t.Errorf("the bound excess is %d, expected at least the 30 added patients", excess)
 	}
+}
+
+func TestImportWithoutSettingsOrStoreIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40, 4))
+	s := n.startSite()
+	n.sendCommand(control.Command{})
+	s.stop()
+	require.NoError(t, os.Remove(filepath.Join(n.cfg.DataDir, datadir.SettingsFileName)))
+	_, err := n.tryImport(formatCases(40), versions.ImportOptions{RegisterBounds: func(context.Context) error { return errNoCoordinator }})
+	require.ErrorContains(t, err, versions.ErrUnregistered.Error())
 }

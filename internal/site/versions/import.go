@@ -171,7 +171,7 @@ func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, 
 	}
 	report.PendingReason = publishErr.Error()
 	current, err := control.ReadLocalSettings(cfg)
-	if err != nil || registerBounds == nil || current.Published.Number == 0 && !report.isKnownToStore {
+	if err != nil || registerBounds == nil || current.Published.Number == 0 && !report.isKnownToStore && readRegisteredNumber(cfg) == 0 {
 		return err
 	}
 	// The store has just responded, so a running site that could not reach it may succeed now.
@@ -182,13 +182,18 @@ func publishImport(ctx context.Context, cfg *config.Site, report *ImportReport, 
 			err = nil
 		}
 	}
-	// The settings name a version as published before its catalog's upload, so they do not show that it is served. An unreadable file gives 0.
-	registeredNumber, _ := datadir.ReadStateFile[uint64](filepath.Join(cfg.DataDir, datadir.RegisteredFileName))
-	if err != nil && report.lastChangeNumber > min(registeredNumber, current.Published.Number) {
+	// The settings name a version as published before its catalog's upload, so they do not show that it is served.
+	if err != nil && report.lastChangeNumber > min(readRegisteredNumber(cfg), current.Published.Number) {
 		return fmt.Errorf("%w: evidence version %d is stored, and takes effect when the running site reaches the store. Until then answers can describe an earlier version: %w",
 			ErrUnregistered, report.EvidenceVersion, err)
 	}
 	return nil
+}
+
+// readRegisteredNumber returns the content of datadir.RegisteredFileName, or 0 if that is absent or unreadable.
+func readRegisteredNumber(cfg *config.Site) uint64 {
+	number, _ := datadir.ReadStateFile[uint64](filepath.Join(cfg.DataDir, datadir.RegisteredFileName))
+	return number
 }
 
 func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions, hasOneDefinition bool) (report *ImportReport, _ error) {
