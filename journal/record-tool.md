@@ -24,7 +24,9 @@ A stalled reply is logged nowhere, so `site/needless` could not tell it from the
 | an entry tier of 5, 30 faults and the final crash | 5,845 | no violation |
 | 4 faults and the final crash, on later code | 2,209 | no violation |
 
-400 sites with the usual cohorts take 17 GB. On 3 cores they were not ready after 10 minutes, so those trials say nothing about that size.
+The record finds a real bug. With 15 sites in 2 regions and three times `cut-homes`, fc7bf43e violated `site/needless` 178 times, because it did not ask a site on its only working stream. This release had no violation.
+
+400 sites with the usual cohorts take 17 GB before their first start. On 3 cores they were not ready after 10 minutes, so those trials say nothing about that size.
 
 **Wrong checks.** A consultation also omits the empty `biomarkers` of a profile. And promisecheck's `budget/refusal` required a site to spend its reserve whenever the heard packets had under 1,000 patients.
 The manual opens the reserve only if the profile is rare with the missing sites' whole bounds, and asks no site past 75% if the coverage is out of reach. All four reported refusals were during an outage, with the coverage out of reach. The check now has both conditions.
@@ -39,6 +41,11 @@ A build that stores blocked requesters under another name failed at the first st
 
 ## Fixture 005
 
-The writer of 004 left none of the formats that only a fault creates. Those are in a second cluster, because a duplicate site or a pending pause would have changed what every existing test of a fixture expects.
+The writer of 004 left none of the formats that only a fault creates. Most are now in a second cluster, because a duplicate site or a pending pause would have changed what every existing test of a fixture expects.
 
-**Wrong guess.** An exact copy of a site with 225 patients was not marked as a duplicate. A site under 1,000 patients has no sketch, which the manual did not say. It now does.
+The tests that resume and restore it also passed with a build whose `time.Now` is 400 days ahead.
+
+**Wrong guesses.** The test of the coordinators' copy of a pause passed twice with a build that ignores that copy. First the site had kept other traces of the pause, and then its old credentials paused it by themselves.
+The writer now copies the disks of the running site, and that build fails.
+
+An exact copy of a site with 225 patients was not marked as a duplicate. A site under 1,000 patients has no sketch, which the manual did not say. It now does.
