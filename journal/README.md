@@ -232,6 +232,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A second board trial, and a sweep of real records](second-board-trial.md) | current |
 | [A third board trial](third-board-trial.md) | current |
 | [A fourth board trial](fourth-board-trial.md) | current |
+| [A fifth board trial](fifth-board-trial.md) | current |
 | [Classes without a listed regimen](unlisted-classes.md) | current |
 | [Patient statements in any field](patient-statements.md) | current |
 | [Checks that had been eased](restored-checks.md) | current |
