@@ -92,7 +92,8 @@ func (a *Acceptor) publishPossibleLoss() (isPublished bool) {
 		}
 	}
 	switch quorumSize := a.getQuorumSize(); {
-	case restoreID != 0 && intactCount < quorumSize:
+	case restoreID > a.getPublishedVersion(kv.RestoreKey) && intactCount < quorumSize:
+		// restoreID is a time, so it can be below the version on a surviving disk. The high-water marks then decide.
 		version = restoreID
 	case intactCount+foundingCount < quorumSize && hasUnreportedRollback:
 		// A founding disk that had voted would count as rolled back.

@@ -137,3 +137,27 @@ func TestEachLossRaisesRestoreVersionOnce(t *testing.T) {
 		}
 	}
 }
+
+// The surviving disks hold the version of the first restore, and the tokens that were resumed for it.
+func TestRestoreWithAnEarlierClockRaisesRestoreVersion(t *testing.T) {
+	for _, secondRestoreID := range []uint64{500, 1000} {
+		s := newScript(100)
+		backups := s.snapshotDisks()
+		for restoreIndex, restoreID := range []uint64{1000, secondRestoreID} {
+			s.accept(fmt.Sprint("seen", restoreIndex), 1, 0, 1, 2, 3, 4)
+			s.recoverAll()
+			s.accept(fmt.Sprint("lost", restoreIndex), 1, 0, 1, 2)
+			for index := range 3 {
+				disk := acceptortest.NewDisk(backups[index].Journal)
+				require.NoError(t, acceptor.MarkRestored(disk, s.members[index], s.members, restoreID))
+				s.start(index, disk)
+			}
+			s.recoverAll()
+			for index := range s.nodes {
+				if version, expected := s.getRestoreVersion(index), uint64(1000+restoreIndex); version != expected {
+					t.Errorf("restore %d with the id %d: node %d has version %d, expected %d", restoreIndex, restoreID, index, version, expected)
+				}
+			}
+		}
+	}
+}
