@@ -22,11 +22,14 @@ const plotWidth = 26
 // Write writes answer as text. Control characters in its strings are replaced,
 // so that they cannot act on the terminal.
 func Write(writer io.Writer, answer *client.Answer) error {
-	return WriteView(writer, answer, NewView(answer))
+	return WriteView(writer, answer, NewView(answer), RetryAdvice)
 }
 
-// WriteView is Write with the given view of answer.
-func WriteView(writer io.Writer, answer *client.Answer, view *AnswerView) error {
+// RetryAdvice follows the reasons of an answer whose view has CanRetry.
+const RetryAdvice = "Ask again once the sites are back."
+
+// WriteView is Write with the given view of answer. retryAdvice, which may be empty, replaces RetryAdvice.
+func WriteView(writer io.Writer, answer *client.Answer, view *AnswerView, retryAdvice string) error {
 	text := &bytes.Buffer{}
 	fmt.Fprintf(text, "Query:    %s (%s)\nProfile:  %s\n", answer.QueryID, answer.CreatedAt.Format(time.RFC3339), answer.Profile)
 	writeNotMatched := func(label, statements string) {
@@ -47,8 +50,8 @@ func WriteView(writer io.Writer, answer *client.Answer, view *AnswerView) error 
 	if lacksEndpoint(answer) && len(view.Ranked) == 0 {
 		text.WriteString("  Ask again with --all-endpoints, or with another --endpoint.\n")
 	}
-	if view.CanRetry {
-		text.WriteString("  Ask again once the sites are back.\n")
+	if view.CanRetry && retryAdvice != "" {
+		fmt.Fprintf(text, "  %s\n", retryAdvice)
 	}
 	for _, warning := range view.Warnings {
 		fmt.Fprintf(text, "\nWarning: %s\n", warning)

@@ -81,8 +81,8 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 // ListCautions returns the sentences that qualify result, which is c.Exact or c.Broader. Every table of a consultation shows them.
 func (c *Consultation) ListCautions(result *Result) []string {
 	cautions := slices.Clone(result.View.Caveats)
-	if result.View.CanRetry && !c.isFollowedUp() {
-		cautions = append(cautions, "Ask again once the sites are back.")
+	if advice := c.getRetryAdvice(); result.View.CanRetry && advice != "" {
+		cautions = append(cautions, advice)
 	}
 	for _, warning := range result.View.Warnings {
 		cautions = append(cautions, "Warning: "+strings.TrimSuffix(warning, ".")+".")
@@ -106,11 +106,18 @@ func (c *Consultation) ListCautions(result *Result) []string {
 	return cautions
 }
 
-// isFollowedUp reports whether the network asks again by itself, or has done so with another result.
-func (c *Consultation) isFollowedUp() bool {
-	return slices.ContainsFunc(c.FollowUps, func(f client.FollowUp) bool {
-		return f.State == client.FollowUpPending || f.State == client.FollowUpChanged
-	})
+// getRetryAdvice returns the advice for a result with CanRetry, or "" if a follow-up is pending or has another result.
+func (c *Consultation) getRetryAdvice() string {
+	advice := answertext.RetryAdvice
+	for _, followUp := range c.FollowUps {
+		switch followUp.State {
+		case client.FollowUpPending, client.FollowUpChanged:
+			return ""
+		case client.FollowUpUnchanged:
+			advice = "A follow-up is not broadened, so asking again may find more."
+		}
+	}
+	return advice
 }
 
 // SetFollowUpLinks sets c.FollowUpLinks, on which c.Summary depends.
@@ -122,11 +129,11 @@ func (c *Consultation) SetFollowUpLinks(links client.FollowUpLinks) {
 // WriteText writes the consultation for a terminal.
 func (c *Consultation) WriteText(writer io.Writer) error {
 	text := &bytes.Buffer{}
-	isFollowedUp := c.isFollowedUp()
+	retryAdvice := c.getRetryAdvice()
 	if c.Exact.Relaxed != "" {
 		text.WriteString(FormatRelaxedBanner(c.Exact.Relaxed))
 	}
-	c.Exact.writeText(text, isFollowedUp)
+	c.Exact.writeText(text, retryAdvice)
 	if len(c.Steps) > 0 {
 		text.WriteString("\nBroader queries:\n")
 	}
@@ -135,7 +142,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	}
 	if c.Broader != nil {
 		text.WriteString("\n" + FormatRelaxedBanner(c.Broader.Relaxed))
-		c.Broader.writeText(text, isFollowedUp)
+		c.Broader.writeText(text, retryAdvice)
 	}
 	for _, note := range c.Notes {
 		fmt.Fprintf(text, "\n%s\n", note)
@@ -149,11 +156,9 @@ func FormatRelaxedBanner(relaxed string) string {
 	return "--- Closest evidence, not this patient's exact profile: " + relaxed + " ---\n\n"
 }
 
-// writeText ignores errors, because a bytes.Buffer does not fail. If isFollowedUp is set, it advises no retry.
-func (r *Result) writeText(text *bytes.Buffer, isFollowedUp bool) {
-	view := *r.View
-	view.CanRetry = view.CanRetry && !isFollowedUp
-	_ = answertext.WriteView(text, r.Answer, &view)
+// writeText ignores errors, because a bytes.Buffer does not fail.
+func (r *Result) writeText(text *bytes.Buffer, retryAdvice string) {
+	_ = answertext.WriteView(text, r.Answer, r.View, retryAdvice)
 	if r.Endpoints != nil {
 		_ = answertext.WriteComparison(text, r.Endpoints)
 	}

@@ -18,6 +18,20 @@ func TestTextAdvisesNoRetryBesideAPendingFollowUp(t *testing.T) {
 	require.Equal(t, strings.Contains(text.String(), "Ask again once the sites are back"), false)
 }
 
+func TestAdviceWaitsForNoSiteAfterAnUnchangedFollowUp(t *testing.T) {
+	for state, isSiteAwaited := range map[string]bool{client.FollowUpUnchanged: false, client.FollowUpExpired: true} {
+		result := buildFrom(t, map[string]string{"q": "site_coverage"}, false)
+		result.Exact.View.CanRetry = true
+		result.SetFollowUpLinks(client.FollowUpLinks{FollowUps: []client.FollowUp{{FirstQueryID: "q", State: state}}})
+		var text strings.Builder
+		require.NoError(t, result.WriteText(&text))
+		for _, output := range []string{text.String(), result.Summary.Cautions} {
+			require.Equal(t, strings.Contains(output, "Ask again once the sites are back"), isSiteAwaited)
+			require.Equal(t, strings.Contains(output, "asking again may find more"), !isSiteAwaited)
+		}
+	}
+}
+
 func TestSummaryOfABroadenedConsultationKeepsTheExactAnswersWarnings(t *testing.T) {
 	newWarnedResult := func(warnings ...string) *Result {
 		return &Result{Answer: &client.Answer{}, View: &answertext.AnswerView{Unranked: []answertext.ViewRow{{}}, Warnings: warnings}}
