@@ -34,6 +34,8 @@ A model read each of these changes, and ran the restored tests.
 |---|---|---|
 | The 60 imports | 15 queries/s instead of 40, with half the budget | **Not restored.** With the original load and every answer recounted, two runs passed and one on busy cores failed: one packet of version 19 had 18 patients, and the case files gave 21. Whether the site or the checker was wrong is open |
 | The property tests of the sections | 3 and 2 histories instead of 8 and 4 | **Restored.** The first takes 6 s instead of 3 |
+| `TestQueriesThatKeepWaitingInTheirSocketsAreRefused` | began in a sustained overload | **Restored.** It enters that state on a real socket, and must take at least 5 s to do so. It passed 20 of 20 runs on one busy core, in 5.4 to 5.8 s |
+| "A few queries" are no sustained overload | 2 refusals a second for 6 s, instead of 5 for 2 s | **Restored** beside the new case. At 5 a second for 6 s the coordinator says `sustained`, as documented, and a further case asserts that |
 | The site's tests of the sections | ran without the ledger's timeout of 400 ms | Kept. That timeout is real time on a shared machine, and its expiry is correct behaviour. `optional_test.go` checks it to the nanosecond |
 | Cluster packages below 4 cores | take turns | Kept. No assertion changed, and the deadlines assume free processors |
 | `TestBriefPathFailureSavesNoEscalation` | delays the site by 300 ms to get its refusal | Nothing to restore. `TestReplyAfterABriefPathFailureCompletesTheAnswer` has the original timing, and requires a full answer |
@@ -76,7 +78,7 @@ and `ServiceOfTheFirstReleaseCanReadItsPacketsAsAnAuditor` is `KnownIssueFirstRe
 | The store and a site's disk go back | [a partial fix, and a proof for the rest](bugs/bug-image-with-equal-revision.md) |
 | A pause without the store loses every copy | [a proof and five options](pause-copies.md) |
 | An offline site has only its coarse bound | [a measured attempt](bugs/bug-site-open-issues.md); the added words describe [a fix](bugs/bug-offline-site-hides-dropped-rows.md) |
-| A lost evidence version, and an import that merges one of its ids | [an attempt for the lost history](bugs/bug-backup-before-import.md); **none for the merge itself** |
+| A lost evidence version, and an import that merges one of its ids | [an attempt for the lost history](bugs/bug-backup-before-import.md); **none for the merge itself.** [Three designs](guard-by-person.md#options) that read no earlier version were rejected by estimates, and not built |
 | Total silence: a site or region without processor time | [a proof](failure-detector.md#total-silence) |
 | Total silence: an uplink that one round fills | [a proof](failure-detector.md#total-silence) if nothing arrives. The rest has an attempt there, and is now a known issue |
 | Total silence: a region without a store majority | [fixed](bugs/bug-region-heard-by-a-minority-counts-as-down.md) if the entry reaches a store node that hears it, and [a proof](failure-detector.md#total-silence) for the witnesses otherwise |

@@ -49,14 +49,17 @@ func TestQueriesThatKeepWaitingInTheirSocketsAreRefused(t *testing.T) {
 	defer sender.Close()
 	accepted := require.Value(listener.Accept())
 	defer accepted.Close()
+	startedAt := time.Now()
 	for range 100 {
 		require.Value(sender.Write([]byte("request")))
 		time.Sleep(2 * maxSocketDelay)
-		f.handlers[0].(*Handler).server.sustainedAt.Store(new(time.Now())) // saves the wait for minSustainedDuration
 		for range minLead {
 			response := httptest.NewRecorder()
 			f.handlers[0].ServeHTTP(response, httptest.NewRequestWithContext(AddConnToContext(t.Context(), accepted), "POST", "/v1/queries", nil))
 			if response.Header().Get(client.OverloadHeader) == client.OverloadSustained {
+				if elapsed := time.Since(startedAt); elapsed < minSustainedDuration {
+					t.Errorf("a query was refused after %v, expected at least %v", elapsed, minSustainedDuration)
+				}
 				return
 			}
 		}

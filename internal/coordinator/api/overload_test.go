@@ -25,7 +25,9 @@ func TestOnlyALastingMajorityOfRefusalsIsSustained(t *testing.T) {
 		"a burst and its retries":        {100, 0, time.Second, 3 * time.Second, "1, 1"},
 		"a cold start":                   {2, 1, 20 * time.Millisecond, 4 * time.Second, "1, 1"},
 		"a coordinator that seldom runs": {100, 0, 2 * time.Second, 6 * time.Second, "sustained, 4"},
-		"a few queries":                  {1, 0, 500 * time.Millisecond, 6 * time.Second, "1, 1"},
+		"a few queries":                  {1, 0, 200 * time.Millisecond, 2 * time.Second, "1, 1"},
+		"a few queries over 6 s":         {1, 0, 500 * time.Millisecond, 6 * time.Second, "1, 1"},
+		"every query of a low rate":      {1, 0, 200 * time.Millisecond, 6 * time.Second, "sustained, 4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
