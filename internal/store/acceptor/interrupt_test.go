@@ -1,6 +1,7 @@
 package acceptor_test
 
 import (
+	"errors"
 	"testing"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
@@ -185,6 +186,11 @@ func TestSimulationWithMemorySnapshots(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+// In this schedule a node resumes from a snapshot of a founding that the others have repeated, before any write.
+func TestKnownIssueResumedFoundingDisplacesAnUnusedDisk(t *testing.T) {
+	require.KnownIssue(t, errors.Is(runWithSnapshots(782334, noDefect), acceptor.ErrRefillRequired), false, true)
 }
 
 func TestHighWaterMarksAloneDoNotProtectResumedNode(t *testing.T) {
