@@ -44,6 +44,7 @@ Cells are escalations / one therapy, on the same queries.
 | three disjoint lines, 3% crossover | 27.3 / 6.0 | 35.3 / 3.7 |
 
 With nearly disjoint lines, the lost single suggestions were of a therapy that the other line hardly ever gets.
+On local clusters of 6 and 20 sites, 176 profiles without a line had a leader in every line, at 4 to 15% of the first line's courses. One of 167 single suggestions became an escalation, and no other answer changed its kind.
 TCGA gets as many suggestions as before: 8.6%, and 4.0% when permuted. `TestPeakTrafficRarelyWaits` has 0.92% of waiting queries.
 With the new seed 31877 and 1,000 trials, the calibration and confounding studies meet every target: at most 2.7% of the sets are wrong for the patient's own line.
 

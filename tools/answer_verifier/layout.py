@@ -36,7 +36,7 @@ def build_layout(method_version: int, has_drugs: bool) -> JsonObject:
         **include_from(4, {"qualifiers?": [str], "context_cancer_type?": str, "after?": str, "ecog?": str, "therapy_level?": str}),
     }
     assessment = {
-        "required_for?": str, "unstated_finding?": str, "objection?": str, **include_from(5, {"avoidable?": bool}),
+        "required_for?": str, "unstated_finding?": str, "objection?": str, **include_from(5, {"objection_partners?": [str], "avoidable?": bool}),
         "majority_sufficient?": bool, "add_on?": bool, "backbone?": bool, "continued_partners?": [str],
     }
     version1_guidance = {"excluded_therapies": [str], "targeted_therapies": [str], "off_target_therapies": [str]}

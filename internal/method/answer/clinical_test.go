@@ -8,8 +8,10 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
+	"tolvera.example/oncopool/internal/testbed/answergen"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -340,6 +342,28 @@ func TestDominantRegimenLeadsBesideAFailedTherapy(t *testing.T) {
 }
 
 // Packets by class do not say how many of the platinum courses were FOLFIRINOX.
+func TestFailedPartnerEscalatesOnlyAClassThatWasGivenWithIt(t *testing.T) {
+	therapies := definition.DefaultDefinition().Therapies
+	findTherapy := func(name string) int {
+		return slices.IndexFunc(therapies, func(therapy eligibility.Therapy) bool { return therapy.Name == name })
+	}
+	taxane, platinum := findTherapy("taxane"), findTherapy("platinum")
+	for partner, expected := range map[string]string{"platinum": "taxane", "endocrine": ""} {
+		stratum := answergen.NewStrata(1, len(therapies))[0]
+		stratum.Responders[taxane], stratum.NonResponders[taxane], stratum.Responders[platinum], stratum.NonResponders[platinum] = 16, 4, 6, 14
+		sites := newStratified(12, stratum)
+		for index := range sites {
+			packet := &sites[index].Packet
+			packet.CombinationCourses = make([]int32, len(therapies))
+			packet.CombinationCourses[taxane] = 5
+			packet.Partners = []evidence.Partner{{Therapy: uint8(taxane), Partner: uint8(findTherapy(partner)), CourseCount: 5}}
+		}
+		inputs := newInputs(profile.Profile{CancerType: "PRAD", Line: 2, PriorTherapies: []string{"abiraterone"}}, sites)
+		inputs.Therapies, inputs.MethodVersion = therapies, answer.MethodVersion
+		require.Equal(t, getLeader(inputs), expected)
+	}
+}
+
 func TestClassIsNotSuggestedOnABarredRegimen(t *testing.T) {
 	for expected, qualifiers := range map[string][]string{"": {"ugt1a1 deficiency"}, "platinum": {"liver metastases"}} {
 		inputs := newInputs(profile.Profile{CancerType: "PAAD", Qualifiers: qualifiers}, newIncluded(12, 16, 4, 6, 14))

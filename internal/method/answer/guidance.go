@@ -32,9 +32,12 @@ func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) s
 		RulesVersion: eligibility.FormatRulesVersion(inputs.Therapies), NotMatched: inputs.Profile.ListNotMatched(),
 		IsSingleStratum: inputs.IsSingleStratum, PatientBlock: inputs.PatientBlock,
 		Assessments: convertItems(assessments, func(a eligibility.Assessment) suggestion.Assessment {
+			if inputs.getMethodVersion() < MethodVersion5 {
+				a.IsAvoidable, a.ObjectionPartners = false, 0
+			}
 			return suggestion.Assessment{
 				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, Objection: a.FormatObjection(),
-				IsAvoidable:          a.IsAvoidable && inputs.getMethodVersion() >= MethodVersion5,
+				ObjectionPartners: document.TherapySet(a.ObjectionPartners).ListNames(names), IsAvoidable: a.IsAvoidable,
 				IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
 				ContinuedPartners: document.TherapySet(a.ContinuedPartners).ListNames(names),
 			}

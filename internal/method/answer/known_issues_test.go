@@ -23,7 +23,11 @@ func TestKnownIssueEarlierRulesSkipTheStandings(t *testing.T) {
 
 // Every platinum course can be FOLFOX, but packets by class do not tell it from FOLFOXIRI.
 func TestKnownIssueUnusedBarredRegimenEscalatesItsClass(t *testing.T) {
-	inputs := newInputs(profile.Profile{CancerType: "COAD", Line: 2, PriorTherapies: []string{"irinotecan"}}, newIncluded(12, 16, 4, 6, 14))
+	sites := newIncluded(12, 16, 4, 6, 14)
+	for index := range sites {
+		sites[index].Packet.CombinationCourses = []int32{20, 0, 0, 0}
+	}
+	inputs := newInputs(profile.Profile{CancerType: "COAD", Line: 2, PriorTherapies: []string{"irinotecan"}}, sites)
 	inputs.Therapies, inputs.MethodVersion = definition.DefaultDefinition().Therapies[:len(inputs.Therapies)], answer.MethodVersion
 	require.KnownIssue(t, getLeader(inputs), "platinum", "")
 }

@@ -66,6 +66,9 @@ type Assessment struct {
 	UnconfirmedFinding string
 	// Objection is empty, or a clause that says why the therapy's results do not describe the patient. The query escalates if the therapy leads.
 	Objection string
+	// ObjectionPartners is 0 unless Objection concerns only the courses with certain partners. It then
+	// has the bit 1<<index of each of them. The therapy's own bit stands for any other drug.
+	ObjectionPartners uint64
 	// IsAvoidable reports that Objection rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
 	IsAvoidable bool
 	// Caution is empty, or sentences that must accompany a suggestion of the therapy.

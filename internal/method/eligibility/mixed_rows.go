@@ -76,7 +76,7 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 }
 
 // restrictHiddenRegimens finds the listed regimens that are barred for p by a drug that is no barred one of therapies, so that no packet reports it
-// as a partner. Each therapy with a drug of such a regimen gets an objection, because any share of its courses can be of that regimen.
+// as a partner. Each therapy with a drug of such a regimen gets an objection, and the ObjectionPartners that bound the courses of those regimens.
 func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *patient) {
 	if len(therapies) == 0 || therapies[0].RegimenLists == nil || len(p.failedDrugs)+len(p.Qualifiers)+len(p.Context) == 0 {
 		return
@@ -103,12 +103,47 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 	}
 	for index := range therapies {
 		if assessment, drugs := &assessments[index], therapies[index].listDrugs(); assessment.canRank() && assessment.Objection == "" && len(drugs) == 1 {
-			if row, isFound := findFirst(listRegimensWith(drugs[0], rows), isBarred); isFound {
+			if barredRows := slices.DeleteFunc(listRegimensWith(drugs[0], rows), func(row *Therapy) bool { return !isBarred(row) }); len(barredRows) > 0 {
+				row := barredRows[0]
 				assessment.Objection = "its results can include " + row.Name + ", which this patient cannot have" + regimenAdvice
 				assessment.appendNote("Its results can include " + row.Name + ", which this patient cannot have. " + noteByName[row.Name])
+				// An unconfirmed finding concerns every course. A contraindication holds whatever the counts are, since a site can record a regimen as one class.
+				lacksFailedSlot := func(row *Therapy) bool { return !slices.ContainsFunc(row.listComponents(), p.hasFailedClassOf) }
+				if assessment.UnconfirmedFinding == "" && !slices.ContainsFunc(barredRows, lacksFailedSlot) {
+					for _, barredRow := range barredRows {
+						assessment.ObjectionPartners |= barredRow.findBarredPartners(p, therapies, index)
+					}
+				}
 			}
 		}
 	}
+}
+
+// findBarredPartners returns the bits of those therapies of which packets report at least one as a partner of
+// therapies[ownIndex] in each course of the regimen t. If no failed slot of t has such therapies, it returns 1<<ownIndex.
+func (t *Therapy) findBarredPartners(p *patient, therapies []Therapy, ownIndex int) uint64 {
+	for _, slot := range t.listComponents() {
+		var partners uint64
+		isReported := p.hasFailedClassOf(slot)
+		for _, member := range slot.members {
+			memberTherapies := findTherapiesOfDrug(member, therapies)
+			partners, isReported = partners|memberTherapies, isReported && memberTherapies != 0
+		}
+		if isReported && partners>>ownIndex&1 == 0 {
+			return partners
+		}
+	}
+	return 1 << ownIndex
+}
+
+// findTherapiesOfDrug returns the bit 1<<index of each of therapies that is d or its class.
+func findTherapiesOfDrug(d drug.Drug, therapies []Therapy) (mask uint64) {
+	for index := range therapies {
+		if drugs := therapies[index].listDrugs(); len(drugs) == 1 && (drugs[0] == d || drugs[0].Name == d.Class) {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }
 
 func listRegimensWith(drugOrClass drug.Drug, rows []Therapy) (regimens []*Therapy) {
@@ -147,10 +182,13 @@ func (p *patient) isResistantTo(c component) bool {
 	return slices.ContainsFunc(c.resistances, func(r boundRule) bool { return slices.ContainsFunc(p.findings, r.namesFinding) })
 }
 
+func (p *patient) hasFailedClassOf(c component) bool {
+	return slices.ContainsFunc(p.failedDrugs, func(prior drug.Drug) bool { return prior.Class == c.members[0].Class })
+}
+
 // canBar reports whether a failure or a condition of p concerns c. It is much faster than an assessment.
 func (p *patient) canBar(c component) bool {
-	hasFailedClass := slices.ContainsFunc(p.failedDrugs, func(prior drug.Drug) bool { return prior.Class == c.members[0].Class })
-	return hasFailedClass || slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool {
+	return p.hasFailedClassOf(c) || slices.ContainsFunc(c.negativePredictors, func(r boundRule) bool {
 		return (len(r.Qualifiers) > 0 || slices.ContainsFunc(p.Context, r.namesFinding)) && r.appliesTo(p)
 	})
 }

@@ -28,6 +28,8 @@ const (
 	minRivalShare = 0.2
 	// minCoveredShare is the share of the patients in whose stages and lines some member of a leading set must have been given.
 	minCoveredShare = 0.9
+	// maxObjectedShare is the largest share of a therapy's courses that can be of barred regimens without an objection. They move its rate by at most as much.
+	maxObjectedShare = 0.1
 	// Below minFirstReach, most patients are outside the strata of a therapy, so a member for all of them precedes it.
 	minFirstReach = 0.5
 	// The earlier endpoint contradicts a therapy if another is ahead there by posterior.Margin and contradictionZ deviations.

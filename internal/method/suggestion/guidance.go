@@ -33,6 +33,9 @@ type Assessment struct {
 	UnstatedFinding string `json:"unstated_finding"`
 	// Objection is "", or a clause that says why the therapy is compared and never suggested.
 	Objection string `json:"objection"`
+	// ObjectionPartners, unless empty, limits Objection to the courses with one of these therapies.
+	// The therapy's own name stands for any other drug. It needs method version 5.
+	ObjectionPartners []string `json:"objection_partners"`
 	// IsAvoidable lets another member of a leading set be suggested in spite of Objection. It needs method version 5.
 	IsAvoidable bool `json:"avoidable"`
 	// IsMajoritySufficient makes an off-target therapy eligible if most matching patients received it.
@@ -58,8 +61,8 @@ func parseGuidance(q *document.Query, packetsJSON []byte) (g Guidance, err error
 	}
 	for therapy := range g.Assessments {
 		g.Assessments[therapy].Standing, g.Assessments[therapy].Note = common.Standings[therapy], common.Notes[therapy]
-		if g.Assessments[therapy].IsAvoidable && q.MethodVersion < MethodVersion5 {
-			return g, fmt.Errorf("method version %d has no avoidable", q.MethodVersion)
+		if g.Assessments[therapy].getObjectionFlags() != 0 && q.MethodVersion < MethodVersion5 {
+			return g, fmt.Errorf("method version %d has no avoidable and no objection_partners", q.MethodVersion)
 		}
 	}
 	return g, nil
@@ -83,6 +86,9 @@ func (a *Assessment) appendJSON(buffer []byte) []byte {
 	buffer = document.AppendOptionalMember(append(buffer, '{'), "required_for", a.RequiredFor)
 	buffer = document.AppendOptionalMember(buffer, "unstated_finding", a.UnstatedFinding)
 	buffer = document.AppendOptionalMember(buffer, "objection", a.Objection)
+	if len(a.ObjectionPartners) > 0 {
+		buffer = document.AppendStringsMember(buffer, "objection_partners", a.ObjectionPartners)
+	}
 	buffer = appendIfTrue(buffer, "avoidable", a.IsAvoidable)
 	buffer = appendIfTrue(buffer, "majority_sufficient", a.IsMajoritySufficient)
 	buffer = appendIfTrue(buffer, "add_on", a.IsAddOn)
@@ -100,13 +106,31 @@ func appendIfTrue(buffer []byte, key string, isTrue bool) []byte {
 	return append(document.AppendKey(buffer, key), "true"...)
 }
 
+// The flags of a stored assessment of method version 5.
+const (
+	flagAvoidable = 1 << iota
+	flagObjectionPartners
+)
+
+func (a *Assessment) getObjectionFlags() (flags byte) {
+	if a.IsAvoidable {
+		flags |= flagAvoidable
+	}
+	if len(a.ObjectionPartners) > 0 {
+		flags |= flagObjectionPartners
+	}
+	return flags
+}
+
 func (g *Guidance) appendStored(buffer []byte, q *document.Query) []byte {
 	for _, a := range g.Assessments {
 		buffer = document.AppendTexts(q.AppendWords(buffer, a.Standing), a.Note, a.RequiredFor, a.UnstatedFinding, a.Objection)
 		buffer = document.AppendFlag(document.AppendFlag(document.AppendFlag(buffer, a.IsMajoritySufficient), a.IsAddOn), a.IsBackbone)
 		buffer = document.AppendList(buffer, a.ContinuedPartners, varint.AppendBytes)
 		if q.MethodVersion >= MethodVersion5 {
-			buffer = document.AppendFlag(buffer, a.IsAvoidable)
+			if buffer = append(buffer, a.getObjectionFlags()); len(a.ObjectionPartners) > 0 {
+				buffer = document.AppendList(buffer, a.ObjectionPartners, varint.AppendBytes)
+			}
 		}
 	}
 	buffer = document.AppendList(document.AppendTexts(buffer, g.RulesVersion, g.PatientBlock), g.NotMatched, varint.AppendBytes)
@@ -121,7 +145,12 @@ func readGuidance(reader *varint.Reader, q *document.Query) Guidance {
 			Standing: q.ReadWord(reader), Note: readText(), RequiredFor: readText(), UnstatedFinding: readText(), Objection: readText(),
 			IsMajoritySufficient: readFlag(), IsAddOn: readFlag(), IsBackbone: readFlag(),
 			ContinuedPartners: document.ReadList(reader, document.ReadText),
-			IsAvoidable:       q.MethodVersion >= MethodVersion5 && readFlag(),
+		}
+		if q.MethodVersion >= MethodVersion5 {
+			flags := reader.ReadUint()
+			if assessments[therapy].IsAvoidable = flags&flagAvoidable != 0; flags&flagObjectionPartners != 0 {
+				assessments[therapy].ObjectionPartners = document.ReadList(reader, document.ReadText)
+			}
 		}
 	}
 	return Guidance{

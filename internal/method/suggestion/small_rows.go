@@ -15,7 +15,7 @@ func (r *rules) chooseLeadingSet(omitted document.TherapySet) posterior.Selectio
 	// A completion understates the rate of a therapy that only the missing sites gave, so its wide interval must count.
 	constraints.Exempt = r.targeted | r.fit.Observed&^r.heardFit.Observed
 	for therapy := range r.getRanked().All() {
-		constraints.Vetoing.AddIf(therapy, r.Assessments[therapy].Objection != "")
+		constraints.Vetoing.AddIf(therapy, r.hasObjection(therapy))
 	}
 	for therapy := range r.Assessments {
 		constraints.Exempt.AddIf(therapy, r.Assessments[therapy].RequiredFor != "")

@@ -80,8 +80,8 @@ func (r *rules) isLoneSmallRow(therapy int) bool {
 // findObjectionVeto returns the cause of a veto of a leading set with a member that has an Objection, or "".
 func (r *rules) findObjectionVeto(leading []int) string {
 	for _, member := range leading {
-		if objection := r.Assessments[member].Objection; objection != "" {
-			return r.Therapies[member] + " " + r.describeRank(member, leading) + ", but " + objection
+		if r.hasObjection(member) {
+			return r.Therapies[member] + " " + r.describeRank(member, leading) + ", but " + r.Assessments[member].Objection
 		}
 	}
 	return ""

@@ -80,6 +80,10 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 		if random.IntN(4) == 0 {
 			assessment.ContinuedPartners = []string{choose(random, query.Therapies...), "therapy_1"}
 		}
+		if inputs.MethodVersion >= answer.MethodVersion5 && assessment.Objection == "" && random.IntN(4) == 0 {
+			assessment.Objection = "its results can include a regimen that this patient cannot have"
+			assessment.ObjectionPartners = []string{choose(random, query.Therapies...), "therapy_1"}
+		}
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
 	if hasRival {

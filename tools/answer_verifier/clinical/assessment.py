@@ -102,6 +102,12 @@ def describe_hidden_bar(regimen: Therapy, patient: Patient, reported: list[Drug]
     return own.note if own.is_barred and (counted.is_rankable or counted.standing == "off_target" or is_given_off_label) else ""
 
 
+def find_barred_partners(regimen: Therapy, patient: Patient, own_name: str, names: list[str]) -> set[str]:
+    """Return the classes of the first failed slot of regimen that packets report as partners of own_name, or else own_name."""
+    slots = ({member.drug_class for member in component.members} for component in regimen.components if patient.has_failed_class(component.drug_class))
+    return next((classes for classes in slots if classes.issubset(names) and own_name not in classes), {own_name})
+
+
 def restrict_hidden_regimens(rows: list[Row], patient: Patient) -> None:
     """Object to each class with a drug of a barred regimen that no packet reports as a pair of partners."""
     if not (patient.failed_drugs or patient.qualifiers or patient.context):
@@ -113,6 +119,11 @@ def restrict_hidden_regimens(rows: list[Row], patient: Patient) -> None:
         if row.assessment.can_rank and not row.assessment.objection and (regimen := find_first(barred, lambda other: other.has_drug([row.therapy.name]))):
             row.assessment.objection = f"its results can include {regimen.name}, which this patient cannot have{REGIMEN_ADVICE}"
             row.assessment.append_note(f"Its results can include {regimen.name}, which this patient cannot have. {barred[regimen]}")
+            own_name, names = row.therapy.name, [other.therapy.name for other in rows]
+            regimens = [other for other in barred if other.has_drug([own_name])]
+            if not row.assessment.unconfirmed_finding and all(any(patient.has_failed_class(c.drug_class) for c in other.components) for other in regimens):
+                partners = {name for other in regimens for name in find_barred_partners(other, patient, own_name, names)}
+                row.assessment.objection_partners = [name for name in names if name in partners]
 
 
 def name_cautioned_drugs(rule: Rule, evaluations: list[Evaluation]) -> str:

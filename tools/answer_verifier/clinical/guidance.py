@@ -20,6 +20,7 @@ def omit_empty_members(members: JsonObject) -> JsonObject:
 def build_assessment_members(assessment: Assessment, method_version: int) -> JsonObject:
     return omit_empty_members({
         "required_for": assessment.required_for, "unstated_finding": assessment.unstated_finding, "objection": assessment.format_objection(),
+        "objection_partners": method_version >= 5 and assessment.objection_partners,
         "avoidable": assessment.is_avoidable and method_version >= 5, "majority_sufficient": assessment.is_majority_sufficient,
         "add_on": assessment.is_add_on, "backbone": assessment.is_backbone, "continued_partners": assessment.continued_partners,
     })

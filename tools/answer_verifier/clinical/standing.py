@@ -20,6 +20,7 @@ class Assessment:
     objection: str = ""
     caution: str = ""
     continued_partners: list[str] = field(default_factory=list)
+    objection_partners: list[str] = field(default_factory=list)
     is_add_on: bool = False
     is_avoidable: bool = False
     is_backbone: bool = False

@@ -27,6 +27,7 @@ class Therapy:
     required_for: str
     unstated_finding: str
     objection: str
+    objection_partners: set[int]
     avoidable: bool
     majority_sufficient: bool
     add_on: bool
@@ -50,6 +51,7 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
         required_for=assessment.get("required_for", ""),
         unstated_finding=assessment.get("unstated_finding", ""),
         objection=assessment.get("objection", ""),
+        objection_partners={b for b, name in enumerate(document["therapies"]) if name in assessment.get("objection_partners", [])},
         avoidable=assessment.get("avoidable", False),
         majority_sufficient=assessment.get("majority_sufficient", False),
         add_on=assessment.get("add_on", False),
@@ -61,6 +63,19 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
         excluding=sum(packet["patient_count"] for packet in packets if t in packet.get("excluded", [])),
         altered=sum(packet["patient_count"] for packet in packets if t in packet.get("mostly_altered", [])),
     )
+
+
+def bound_partner_courses(packet: JsonObject, t: Therapy) -> int:
+    """Return an upper bound of the courses of t with one of its objection_partners, in a packet without noise."""
+    if not any(packet["combination_courses"]):
+        courses: list[int] = [sum(outcomes) for outcomes in zip(packet["responders"], packet["non_responders"])]
+        surplus: int = sum(courses) - packet["patient_count"]
+        return min(courses[t.index], sum(courses[b] for b in t.objection_partners), surplus)
+    combined: int = packet["combination_courses"][t.index]
+    if "partners" not in packet or t.index in t.objection_partners:
+        return combined
+    reported: int = sum(count for a, b, count in packet["partners"] if a == t.index and b in t.objection_partners)
+    return min(combined, reported)
 
 
 class Evidence(Protocol):
@@ -185,8 +200,17 @@ class Decision:
             if courses < 20 and (displaces_target or not is_usual_therapy):
                 yield Veto("lone row", ranked[0])
 
+    def has_objection(self, t: int) -> bool:
+        """Only method 5 has objection_partners."""
+        therapy, packets = self.therapies[t], self.evidence.document["packets"]
+        if not therapy.objection or "objection_partners" not in self.evidence.document["assessments"][t]:
+            return bool(therapy.objection)
+        noisy = max(sum(packet["responders"][t] + packet["non_responders"][t] for packet in packets if packet["noise_variance"] != 0), 0)
+        objected = noisy + sum(bound_partner_courses(packet, therapy) for packet in packets if packet["noise_variance"] == 0)
+        return therapy.exact + noisy == 0 or self.evidence.compute_share(objected, therapy.exact + noisy) > 0.1
+
     def generate_set_vetoes(self, members: tuple[int, ...]) -> Iterator[Veto]:
-        yield from (Veto("objection", self.therapies[m], verb=self.choose_verb(m, members)) for m in members if self.therapies[m].objection)
+        yield from (Veto("objection", self.therapies[m], verb=self.choose_verb(m, members)) for m in members if self.has_objection(m))
         if not members or self.evidence.document["profile"]["endpoint"] != "alive_12m":
             return
         if self.targeted and self.targeted.isdisjoint(members):
@@ -269,7 +293,7 @@ class DecisionVersion5(Decision):
         def select_without(vetoing: set[int]) -> Selection:
             return SelectorVersion5(fit, self.rankable - omitted, self.targeted - omitted, partners, exempt, vetoing).select_leading_set(self.foreign)
 
-        objected = {t for t in self.ranked if self.therapies[t].objection}
+        objected = {t for t in self.ranked if self.has_objection(t)}
         selection = select_without(objected)
         if self.evidence.document["profile"]["endpoint"] == "alive_12m" and any(map(self.find_winner, selection.members)):
             return select_without(objected | set(filter(self.find_winner, self.ranked)))
