@@ -135,3 +135,10 @@ A further variant keeps the original control and moves the later courses to the 
 | the original control, with the later courses in the first line | fails, 6 of 6 | passes, 0 of 6; the taxane is suggested alone |
 
 Each ran once. Under method 5 the entry asks again, and the packets have 1,860 of the 1,980 courses, against 1,320 with fc7bf43e.
+
+## Two further scripts that method 5 and the store's recovery rule fail
+
+| script | why it fails | verdict |
+|---|---|---|
+| `notation/misread-notation` | None of its 170 cases is misread. One of 49 controls expects the class `egfr_inhibitor` to lead, with a warning, beside EGFR C797S | The control is outdated. The class's courses can be of osimertinib, and method 5 [suggests no class on a drug that the patient cannot have](bugs/bug-class-suggested-on-barred-regimen.md). The script's own cases accept that result for C797X. No second reader has checked this |
+| `recovery/store-init-refused-with-four-nodes` | `store init` succeeds, but the store then waits for the listed node that never started | A [known issue](bugs/bug-restored-store-waits-for-unstarted-node.md), and a cost of not discarding a later member's answers. The script is right |

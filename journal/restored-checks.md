@@ -84,3 +84,8 @@ and `ServiceOfTheFirstReleaseCanReadItsPacketsAsAnAuditor` is `KnownIssueFirstRe
 | Total silence: a region without a store majority | [fixed](bugs/bug-region-heard-by-a-minority-counts-as-down.md) if the entry reaches a store node that hears it, and [a proof](failure-detector.md#total-silence) for the witnesses otherwise |
 | An import without recorded texts | [a partial fix, and a proof for the rest](bugs/bug-earlier-import-hides-dropped-rows.md#what-no-site-can-detect) |
 | Two copies of an export, imported under different releases | [a measured attempt and a proof](duplicate-sites.md#copies-under-different-releases) |
+
+## The check of refusals for budget
+
+promisecheck's `budget/refusal` required a site to spend its reserve whenever the heard packets were small, and reported four refusals during an outage. It now requires that only if the profile is rare with the unheard sites' bounds too, and the coverage is within reach.
+A second model read the change against [the manual](../docs/withheld-packets.md#a-site-near-its-limit), by which no estimate opens a reserve. The earlier check demanded what the manual forbids. Without missing sites the two are equal.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestRowGetsItsHistoryAndECOG(t *testing.T) {
@@ -69,4 +70,11 @@ func TestRowKeepsWhatTheRulesRead(t *testing.T) {
 			t.Errorf("%q has the qualifiers %q, expected %q", findings, actual, expected)
 		}
 	}
+}
+
+// Packets match either the earlier therapy or the line, so the answer also ranks therapies that were given only in later lines.
+func TestKnownIssueProposedHistoryReplacesTheStatedLine(t *testing.T) {
+	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }, RefinesProfiles: true}
+	result := parser.ParseRow(Row{CancerType: "COAD", Findings: "KRAS G13D", Stage: "IV", Line: "2", PriorTherapies: "FOLFOX + bevacizumab"})
+	require.KnownIssue(t, result.Profile.Line, 2, 0)
 }
