@@ -56,6 +56,9 @@ exposure AS (
     CASE WHEN drug_exposure_end_date <= current_date + 366 THEN drug_exposure_end_date END AS stated_end_date,
     coalesce(record_type.concept_name ~* 'self.?report|survey', false) AS is_reported,
     coalesce(record_type.concept_name ~* 'prescri|dispens|order|pharmacy|medication list', false) AS is_supply,
+    -- A type such as "EHR" or "Claim" does not say that tablets are a supply.
+    concat_ws(' ', coalesce(route.concept_name, route_source_value), product.concept_name) ~* '\moral\M'
+      AND coalesce(record_type.concept_name !~* 'administ', true) AND coalesce(drug_exposure_end_date <= drug_exposure_start_date, true) AS is_open_oral_supply,
     -- Each refill of a dispensed drug has its own row.
     CASE WHEN record_type.concept_name !~* 'dispens|pharmacy|claim|administ' OR record_type.concept_name IS NULL THEN nullif(greatest(refills, 0), 0) END AS refill_count
   FROM drug_exposure
@@ -74,7 +77,7 @@ exposure AS (
 -- Refills count only if the end can be the one that an ETL infers from the first fill. Any other end is that of the whole prescription.
 dose AS (
   SELECT person_id, drug, start_date, bool_and(is_reported) AS is_reported,
-    max(greatest(start_date, stated_end_date, start_date + least(coalesce(supply_day_count, CASE WHEN is_supply THEN 90 ELSE 1 END), 366) - 1)) AS supply_end_date,
+    max(greatest(start_date, stated_end_date, start_date + least(coalesce(supply_day_count, CASE WHEN is_supply OR is_open_oral_supply THEN 90 ELSE 1 END), 366) - 1)) AS supply_end_date,
     max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date,
     max(start_date + least(coalesce(supply_day_count, nullif(stated_end_date - start_date, 0) + 1, 90) * (refill_count + 1.0), 366)::integer - 1)
       FILTER (WHERE refill_count IS NOT NULL AND (coalesce(stated_end_date - start_date, 0) IN (0, supply_day_count - 1, supply_day_count)

@@ -256,6 +256,9 @@ func (h *history) classifyDrugs(exposures map[string]*exposure, selected []strin
 	for _, name := range selected {
 		if given := exposures[name]; given != nil && today.IsAtOrBefore(given.lastDay.AddDays(maxPauseDayCount)) {
 			continuedDays = append(continuedDays, given.lastDay)
+			if isDepot(timeline.Drug{Key: name}) { // Its lastDay is an estimate, and a partner can be renewed only at each injection.
+				continuedDays = append(continuedDays, given.recordedDay)
+			}
 		} else {
 			addsDrug = true
 		}

@@ -172,8 +172,10 @@ func TestContinuedRegimenIsNoPriorTherapy(t *testing.T) {
 		"drug for the appetite":   {"osimertinib", "Lung adenocarcinoma", []fhir.Object{osimertinib, newPastOrder(200, "megestrol", "active")}, false},
 		"six-week cycle": {"lenvatinib", "Lung adenocarcinoma", slices.Concat(newCycles("pembrolizumab", 77, 77), newCycles("pembrolizumab", 35, 35),
 			[]fhir.Object{newPastOrder(77, "lenvatinib", "active")}), false},
-		"successor":               {"pemetrexed", "Lung adenocarcinoma", append(newCycles("pemetrexed", 200, 14), osimertinib), true},
-		"depot":                   {"goserelin", "Breast invasive ductal carcinoma", depots, false},
+		"successor": {"pemetrexed", "Lung adenocarcinoma", append(newCycles("pemetrexed", 200, 14), osimertinib), true},
+		"depot":     {"goserelin", "Breast invasive ductal carcinoma", depots, false},
+		"depot beside quarterly orders": {"leuprolide", "Prostate adenocarcinoma", slices.Concat(newCycles("leuprolide", 174, 174), newCycles("leuprolide", 84, 84),
+			[]fhir.Object{newPastOrder(170, "abiraterone", "completed").With("id", "first"), newPastOrder(80, "abiraterone", "completed")}), false},
 		"between two depots":      {"letrozole", "Breast invasive ductal carcinoma", depots, false},
 		"new drug beside a depot": {"capecitabine", "Breast invasive ductal carcinoma", depots, true},
 	} {

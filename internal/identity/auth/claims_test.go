@@ -151,7 +151,7 @@ func TestEmailNamesThePersonOnlyIfVerified(t *testing.T) {
 	provider, settings := startProvider(t, "north")
 	settings.SubjectClaim = "email"
 	authenticator := startAuthenticator(t, kvmemory.New(), "", settings)
-	for isVerified, expected := range map[any]error{true: nil, "true": nil, "True": nil, false: ErrNoAccess, "false": ErrNoAccess, "": ErrNoAccess} {
+	for isVerified, expected := range map[any]error{true: nil, "true": nil, "True": nil, false: ErrNoAccess, "false": ErrNoAccess, "": ErrNoAccess, nil: ErrNoAccess} {
 		checkToken(t, signToken(t, provider, jwt.MapClaims{"email": "lee@north.example", "email_verified": isVerified}), expected, authenticator)
 	}
 }

@@ -199,6 +199,9 @@ func (i chartImporter) listResponseDates(chart *mcode.Chart, cancer *mcode.Cance
 // start. The dose then forms no regimen, and withdraws every line and outcome that would depend on it.
 const unattributedRangeDayCount = 31
 
+// defaultSupplyDayCount is the supply of an oral prescription that states none, as in the OMOP query.
+const defaultSupplyDayCount = 90
+
 func (i chartImporter) addDose(history *cancerHistory, chart *mcode.Chart, dose mcode.Dose) {
 	administration := timeline.Administration{
 		Location: dose.Key, Start: dose.Start, End: dose.End, IsOngoing: dose.IsOngoing, IsAdjuvant: dose.IsAdjuvant,
@@ -208,6 +211,9 @@ func (i chartImporter) addDose(history *cancerHistory, chart *mcode.Chart, dose 
 	}
 	if !dose.HasNoResponse {
 		administration.SupplyDayCount = dose.SupplyDayCount
+		if dose.SupplyDayCount == 0 && dose.Kind == mcode.Ordered && dose.Medication.IsOral() {
+			administration.SupplyDayCount = defaultSupplyDayCount
+		}
 	}
 	switch {
 	case len(dose.Cancers) > 1:

@@ -113,12 +113,15 @@ func TestOMOPQueryReadsRefillsAndValues(t *testing.T) {
 	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-f", "testdata/omop_conventions.sql", "-f", "testdata/omop_values.sql"))
 	_, rows, _ := strings.Cut(strings.NewReplacer(",8140/3-C34.1,,,", " ", ",,2023-01-01", "").Replace(runProgram(t, newClient("-f", omopQueryPath))), "\n")
 	require.Equal(t, rows, `1 erlotinib,advanced,,2020-02-01,2020-07-25
+1 erlotinib,advanced,,2022-02-01,2022-05-03
 2 erlotinib,advanced,,2020-02-01,2020-02-01
 2 erlotinib,advanced,,2020-07-25,2020-07-25
 3 erlotinib,advanced,,2020-02-01,2020-02-01
 3 carboplatin,advanced,,2020-04-01,2020-04-01
 3 erlotinib,advanced,,2020-07-25,2020-07-25
 4 erlotinib,advanced,,2020-02-01,2020-07-25
+4 erlotinib,advanced,,2022-02-01,2022-02-01
+4 erlotinib,advanced,,2022-05-03,2022-05-03
 5 trastuzumab,advanced,,2020-02-01,2020-02-01
 5 erlotinib,advanced,,2021-02-01,2021-12-01
 5 leuprolide,advanced,,2021-02-01,2021-02-01

@@ -220,6 +220,20 @@ func TestMissedVisitIsNoContact(t *testing.T) {
 	}
 }
 
+func TestOralOrderWithoutASupplyBridgesItsRenewal(t *testing.T) {
+	for _, test := range []struct {
+		drug, renewalDate string
+		courseCount       int
+	}{{"erlotinib", "2020-04-11", 1}, {"etoposide oral capsule", "2020-05-10", 1}, {"erlotinib", "2020-08-01", 2}, {"docetaxel", "2020-04-11", 2}} {
+		order := fhir.NewOrder("2020-01-10", test.drug).With("status", "completed")
+		visit := fhir.Object{"resourceType": "Encounter", "subject": firstDose["subject"], "status": "finished", "period": fhir.Object{"start": "2022-06-01"}}
+		result := require.Value(readResources(t, order, order.With("id", "renewal").With("authoredOn", test.renewalDate), visit))
+		if len(result.Courses) != test.courseCount {
+			t.Errorf("%v: got %d courses", test, len(result.Courses))
+		}
+	}
+}
+
 func TestManyRowsThatOmitTheIDAboveAreRefused(t *testing.T) {
 	for interval, id := range map[int]string{2: "", 3: "NA", 25: ""} {
 		text := "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n"

@@ -96,6 +96,8 @@ type chartSource struct {
 	records      []*record
 	contactDate  string
 	hasEncounter bool
+	// hospitalDeath is the result of readHospitalDeath.
+	hospitalDeath *string
 }
 
 // otherCondition holds the fields of content that matter to the resources that refer to a Condition.
@@ -136,9 +138,13 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 		b.birth = birth
 	}
 	b.Death = toRange(b.cleanDate(person.deathDate))
-	b.IsDeceased = person.isDeceased || b.Death.IsKnown || person.deathDate != "" && !toRange(person.deathDate).IsPlaceholder(c.deathCounts[person.deathDate])
+	b.IsDeceased = person.isDeceased || source.hospitalDeath != nil || b.Death.IsKnown || person.deathDate != "" && !toRange(person.deathDate).IsPlaceholder(c.deathCounts[person.deathDate])
 	if person.deathDate != "" && !b.Death.IsKnown {
 		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
+	}
+	// If no Patient has a date of death, the dates of the deaths in hospital would pass for a record of all deaths.
+	if hasDeathDates := len(c.deathCounts) > 1; source.hospitalDeath != nil && !b.Death.IsKnown && hasDeathDates {
+		b.Death = toRange(b.cleanDate(*source.hospitalDeath))
 	}
 	slices.SortFunc(source.records, func(first, second *record) int { return strings.Compare(first.key, second.key) })
 	b.sortedRecords = source.records

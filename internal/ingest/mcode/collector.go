@@ -45,6 +45,7 @@ type Collector struct {
 	keysByURL       map[string]string   // a bundle entry's fullUrl to its key
 	contactDates    map[string]string   // each unresolved subject to the last day on which it was seen, or ""
 	visitedSubjects map[string]bool     // the unresolved subjects of the Encounters
+	hospitalDeaths  map[string]*string  // the result of readHospitalDeath, by unresolved subject
 	// copies holds the pairs of records with one key whose references differ. They can be compared only once all references resolve.
 	copies         [][2]record
 	inventory      inventory
@@ -63,8 +64,8 @@ func NewCollector(m *mapping.Mapping) *Collector {
 		mapping: m, latestDay: m.Dates.GetLatestDay(timeline.NewCalendarDay(time.Now())),
 		medications: map[storedTerm]*Medication{}, mixtures: map[storedTerm]*Medication{},
 		records: map[string]*record{}, patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
-		visitedSubjects: map[string]bool{},
-		inventory:       inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
+		visitedSubjects: map[string]bool{}, hospitalDeaths: map[string]*string{},
+		inventory: inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
 	}
 }
 
@@ -148,6 +149,9 @@ func (c *Collector) addEntry(item entry) error {
 	}
 	if item.resourceType == "Encounter" && item.contactDate != "" {
 		c.visitedSubjects[item.contactSubject] = true
+	}
+	if item.hospitalDeath != nil {
+		c.hospitalDeaths[item.contactSubject] = item.hospitalDeath
 	}
 	var key string
 	var err error
@@ -281,6 +285,7 @@ func (c *Collector) TakeExport() (*Export, error) {
 	for subject, date := range c.contactDates {
 		if source := sources[findPatientID(subject)]; source != nil {
 			source.contactDate, source.hasEncounter = max(source.contactDate, date), source.hasEncounter || c.visitedSubjects[subject]
+			source.hospitalDeath = cmp.Or(source.hospitalDeath, c.hospitalDeaths[subject])
 		} else if subject != "" {
 			export.OtherSubjectIDs = append(export.OtherSubjectIDs, findPatientID(subject))
 		}

@@ -58,6 +58,20 @@ func (r *resource) getContactDate() (date string) {
 	return date
 }
 
+// readHospitalDeath returns nil unless r is a finished Encounter with the discharge disposition "expired", and then its last day or "".
+func (r *resource) readHospitalDeath() *string {
+	type hospitalization struct{ DischargeDisposition concept }
+	isExpired := func(stay hospitalization) bool { return stay.DischargeDisposition.hasCode("exp") }
+	if r.ResourceType != "Encounter" || r.Status != "finished" || !slices.ContainsFunc(decodeList[hospitalization](r.Hospitalization), isExpired) {
+		return nil
+	}
+	date := r.Period.End
+	if truncateDates(&date) != nil {
+		date = ""
+	}
+	return &date
+}
+
 // isNoShow reports whether the type of an Encounter is FHIR's status of a missed appointment. Some systems close such a visit as finished.
 func (r *resource) isNoShow() bool {
 	return slices.ContainsFunc(decodeList[concept](r.Type), func(kind concept) bool {

@@ -28,6 +28,7 @@ type entry struct {
 	fullURL string
 	// contactDate is a date on which the patient that contactSubject refers to was seen.
 	contactSubject, contactDate string
+	hospitalDeath               *string
 	page                        *searchPage
 	manifest                    *Manifest
 	warnings                    []ServerWarning
@@ -104,7 +105,7 @@ func (c *Collector) appendEntries(entries []entry, document []byte, parent bundl
 		}
 	}
 	if !parent.isTestData {
-		decoded.contactSubject, decoded.contactDate = envelope.Subject.Reference, envelope.getContactDate()
+		decoded.contactSubject, decoded.contactDate, decoded.hospitalDeath = envelope.Subject.Reference, envelope.getContactDate(), envelope.readHospitalDeath()
 	}
 	return append(entries, decoded), err
 }
@@ -140,7 +141,7 @@ var usedResourceTypes = []string{
 	"Observation", "Patient", "Condition", "Medication", "MedicationRequest", "MedicationAdministration", "MedicationStatement", "Specimen", "Bundle",
 }
 
-// isReadType also covers Encounters, which give only a last contact.
+// isReadType also covers Encounters, which give only a last contact and a death in hospital.
 func isReadType(resourceType string) bool {
 	return resourceType == "Encounter" || slices.Contains(usedResourceTypes, resourceType)
 }

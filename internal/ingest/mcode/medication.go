@@ -158,6 +158,11 @@ var oralDrugPattern = lazyregexp.New(`(nib|rasib|parib|ciclib|lisib|degib|sertib
 	`capecitabine|tegafur|trifluridine|temozolomide|lomustine|procarbazine|chlorambucil|hydroxyurea|mitotane|everolimus|abiraterone|exemestane|elacestrant|relugolix|` +
 	`megestrol|ixazomib|belzutifan|selinexor|tazemetostat|vorinostat`)
 
+// IsOral reports whether the product's form is oral, or none of its drugs is normally given otherwise.
+func (m *Medication) IsOral() bool {
+	return m.isOralForm || !slices.ContainsFunc(m.Drugs, func(given timeline.Drug) bool { return !oralDrugPattern.MatchString(given.Key) })
+}
+
 // readDrug returns content that holds only the drug of a medication resource.
 func readDrug(item *resource) (read content) {
 	drug := item.MedicationCodeableConcept.toTerm()
@@ -293,8 +298,7 @@ func (b *chartBuilder) setPeriod(dose *Dose, stated dates) {
 	if dose.Kind == Ordered && dose.End.AddDays(maxEntryDelayDayCount).IsBefore(recorded) {
 		dose.Kind = Reported
 	}
-	dose.IsStartEstimated = dose.IsStartEstimated && dose.Kind == Ordered && b.cleanDate(stated.start) == "" && !dose.Medication.isOralForm &&
-		slices.ContainsFunc(dose.Medication.Drugs, func(given timeline.Drug) bool { return !oralDrugPattern.MatchString(given.Key) })
+	dose.IsStartEstimated = dose.IsStartEstimated && dose.Kind == Ordered && b.cleanDate(stated.start) == "" && !dose.Medication.IsOral()
 	if dose.Kind == Ordered {
 		stated.start = cmp.Or(b.cleanDate(stated.start), stated.recorded, stated.start)
 	}

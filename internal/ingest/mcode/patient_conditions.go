@@ -166,6 +166,9 @@ func (t patientTest) isNamedBy(concepts ...concept) bool {
 // comparisonPattern matches the name of a value with which a measurement is compared. Such a value only mentions the test.
 var comparisonPattern = lazyregexp.New(`(?i)\b(?:limit|lln|reference|normal range|threshold|baseline|previous|prior|change|delta|difference|target)\b`)
 
+// baselinePattern matches the words of a comparison that also name a measurement, as in "Baseline LVEF". A reduced one counts, and a normal one outdates nothing.
+var baselinePattern = lazyregexp.New(`(?i)\bbaseline\b|\bprior to\b|\((?:reference|normal range)[^)]*\d[^)]*\)`)
+
 // absentCodes holds the LOINC and SNOMED CT codes of absent, not detected and negative.
 var absentCodes = []string{"LA9634-2", "LA11883-8", "LA6577-6", "260415000", "260385009"}
 
@@ -215,7 +218,10 @@ func (t patientTest) readMeasurements(values []codedValue, _ bool) (results []pa
 		if t.isNamedBy(value.Code) {
 			results = append(results, t.parseTexts(value.listValueTexts()))
 		} else if t.matchesName(ejectionMentionPattern, value.Code, value.getValue()) {
-			if result := t.parseTexts(value.listValueTexts()); result.term != normalLVEFTerm {
+			result := t.parseTexts(value.listValueTexts())
+			if len(values) == 1 && result.term == reducedLVEFTerm && t.isNamedBy(concept{Text: baselinePattern.ReplaceAllString(joinNames(value.Code), " ")}) {
+				results = append(results, result)
+			} else if result.term != normalLVEFTerm {
 				results = append(results, patientResult{text: joinNames(value.Code) + ": " + result.text, isMention: true})
 			}
 		}

@@ -84,6 +84,7 @@ type resource struct {
 	Type                json.RawMessage `json:"type"`
 	Collection          collection      `json:"collection"`
 	Period              period          `json:"period"`
+	Hospitalization     json.RawMessage `json:"hospitalization"`
 }
 
 // decodeList decodes an element that is one object or an array. An absent element gives no item.

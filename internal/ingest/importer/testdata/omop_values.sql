@@ -31,3 +31,8 @@ INSERT INTO concept VALUES (151, 'ENDOCRINE THERAPY', 'ATC', 'ATC 2nd', 'L02'), 
 INSERT INTO concept_ancestor VALUES (151, 152), (152, 152);
 INSERT INTO drug_exposure VALUES (5, 106, '2021-02-01', '2021-03-02', 0, 131, 30, NULL, NULL, 11);
 INSERT INTO drug_exposure VALUES (5, 106, '2021-12-01', '2021-12-01'), (5, 152, '2021-02-01', '2021-02-01'), (5, 152, '2021-08-02', '2021-08-02');
+
+-- Tablets without days_supply last 90 days, unless their type is an administration.
+INSERT INTO concept VALUES (153, 'Claim', 'Type Concept', '', ''), (154, 'EHR administration record', 'Type Concept', '', '');
+INSERT INTO drug_exposure SELECT person_id, 106, day, day, 0, type_id, NULL, NULL, 'Oral'
+FROM (VALUES (1, 153), (4, 154)) AS patient (person_id, type_id), unnest(ARRAY[date '2022-02-01', '2022-05-03']) AS day;
