@@ -49,11 +49,13 @@ func (r *rules) findStratumBound() (bound document.TherapySet, reaches [document
 func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
 	bound, reaches := r.findStratumBound()
 	coveredShare := 0.0
+	var redundant document.TherapySet
 	for added := c.Therapies; slices.ContainsFunc(added, bound.Contains); {
 		for _, therapy := range added {
 			if (bound &^ omitted).Contains(therapy) {
 				coveredShare += reaches[therapy]
 				omitted |= r.heardFit.StratumPeers[therapy] & bound
+				redundant |= r.findTherapiesWithinStratum(therapy)
 			}
 		}
 		if coveredShare >= minCoveredShare || r.findGeneralMember(added, bound) >= 0 {
@@ -61,7 +63,8 @@ func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
 		}
 		next := r.chooseLeadingSet(omitted)
 		members := slices.Concat(c.Therapies, slices.DeleteFunc(slices.Clone(next.Therapies), func(therapy int) bool { return slices.Contains(c.Therapies, therapy) }))
-		if len(next.Therapies) == 0 || len(members) > posterior.MaxSetSize {
+		coversMore := slices.ContainsFunc(next.Therapies, func(therapy int) bool { return !redundant.Contains(therapy) })
+		if !coversMore || len(members) > posterior.MaxSetSize {
 			leader := c.Therapies[slices.IndexFunc(c.Therapies, bound.Contains)]
 			cause := r.Therapies[leader] + " " + r.describeRank(leader, c.Therapies) +
 				", but was given in only some of these patients' stages or lines, and no therapy is shown to be best in the others"
@@ -76,6 +79,20 @@ func (r *rules) coverStrata(c choice, omitted document.TherapySet) choice {
 		c.Therapies = slices.Concat(c.Therapies[index:index+1], c.Therapies[:index], c.Therapies[index+1:])
 	}
 	return c
+}
+
+// findTherapiesWithinStratum returns all therapies that are not isolated if the one stratum of
+// therapy has all their courses, and otherwise 0. StratumPeers misses that for a lone pair.
+func (r *rules) findTherapiesWithinStratum(therapy int) (within document.TherapySet) {
+	fit, unisolatedShare := r.heardFit, 1.0
+	for other, share := range fit.IsolatedShares {
+		unisolatedShare -= share
+		within.AddIf(other, share == 0 && fit.StratumPeers[other] != 0)
+	}
+	if reach := fit.SingleStratumReaches[therapy]; within.Contains(therapy) && unisolatedShare <= reach && reach < minCoveredShare {
+		return within
+	}
+	return 0
 }
 
 // findGeneralMember returns the index of the first of members that can stand for the patients of every stratum, or -1.

@@ -31,6 +31,8 @@ func TestLeadInOneStageIsNotSuggestedForAll(t *testing.T) {
 		{"a small share of the largest stage", escalation, nil, []string{"a 12/14, b 30/100, c 12/%d", "b 12/40, c 6/20"}},
 		{"95% of the patients", "a", nil, []string{"a 56/70, b 21/70, c 12/%d", "b 2/5, c 1/4"}},
 		{"a best therapy elsewhere", "b a", nil, []string{"a 32/40, b 16/40, c 4/20", "b 28/70, c 6/%d"}},
+		{"one rival, and a poor therapy elsewhere", escalation, nil, []string{"a 40/50, b 10/33", "c 2/%d"}},
+		{"one rival, and a good therapy elsewhere", "a c", nil, []string{"a 40/50, b 10/33", "c 32/%d"}},
 		{"disjoint lines", "a c", nil, []string{"a 40/50, b 15/50", "c 25/50, d 8/%d"}},
 		{"a combination", "b d a", nil, []string{"a+d 19/20, b 10/20", "b 30/60, c 8/%d"}},
 		{"a lone therapy elsewhere", escalation, nil, []string{"a 10/12, c 1/10", "b 14/%d"}},

@@ -266,17 +266,26 @@ class DecisionVersion5(Decision):
         excluded = self.bound.union(self.foreign, *(partners[m] for m in members if m in self.bound))
         return next((m for m in members if m not in excluded and self.evidence.fit.courses[m] >= 20), None)
 
+    def find_therapies_within_stratum(self, t: int) -> set[int]:
+        strata, unisolated_share = self.evidence.heard_fit.bound, 1.0
+        for share in strata.isolated.values():
+            unisolated_share -= share
+        is_whole = t not in strata.isolated and unisolated_share <= strata.single_reach[t] < 0.9
+        return strata.reach.keys() - strata.isolated.keys() if is_whole else set()
+
     def cover_strata(self, selection: Selection, partners: list[set[int]], omitted: set[int], reach: dict[int, float]) -> Selection:
         strata, added, covered = self.evidence.heard_fit.bound, selection.members, 0.0
+        redundant: set[int] = set()
         while not self.bound.isdisjoint(added):
             for t in added:
                 if t in self.bound - omitted:
                     covered, omitted = covered + reach[t], omitted | strata.peers[t] & self.bound
+                    redundant |= self.find_therapies_within_stratum(t)
             if covered >= 0.9 or self.find_general_member(added, partners) is not None:
                 break
             further = self.select_among_others(partners, omitted)
             added, members = further.members, tuple(dict.fromkeys(selection.members + further.members))
-            if not added or len(members) > 6:
+            if redundant.issuperset(added) or len(members) > 6:
                 first = next(m for m in selection.members if m in self.bound)
                 self.strata_veto = Veto("uncovered strata", self.therapies[first], verb=self.choose_verb(first, selection.members))
                 return Selection()
