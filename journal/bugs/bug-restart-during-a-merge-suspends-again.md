@@ -18,4 +18,7 @@ I first took the first row for the whole cause, since it fixed all four seeds. N
 
 **What stays.** None of those 60,000 schedules now reports twice, but one of about 25,000 new ones did. In seed 116077 a cold start reports the loss, and a second one finds higher marks than the report has. That is also what a second rollback looks like, and a missed suspension revives revoked tokens.
 
-**Test.** `TestRestartDuringTheMergeReportsTheLossOnce`; `TestKnownIssueColdStartDuringTheMergeReportsTheLossAgain`.
+Seeds 701306 and 701637, two of the 6,250 from 700001 on, report the loss again at a restart after the merge. In both, nodes that have dropped their presumptions take a peer's for new in `checkPeerPresumptions`, and the report does not cover them.
+That check is the fix of [a missed suspension](bug-second-rollback-reuses-the-version.md), which was worse, so it stays. No narrower condition was tried.
+
+**Test.** `TestRestartDuringTheMergeReportsTheLossOnce`; `TestKnownIssueColdStartDuringTheMergeReportsTheLossAgain` and `TestKnownIssueRestartAfterTheMergeReportsTheLossAgain`.

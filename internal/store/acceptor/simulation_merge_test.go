@@ -1,6 +1,7 @@
 package acceptor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -53,6 +54,12 @@ func TestPresumedDisksJoinAGenerationTogether(t *testing.T) {
 // In this schedule a second cold start finds higher marks than the one that has reported the loss.
 func TestKnownIssueColdStartDuringTheMergeReportsTheLossAgain(t *testing.T) {
 	require.KnownIssue(t, require.Value(runWithRestartsDuringMerge(116077)).mergedRestoreVersion, 1, 2)
+}
+
+// In this schedule one node keeps a presumption that the others have dropped after the merge, and they check it again.
+func TestKnownIssueRestartAfterTheMergeReportsTheLossAgain(t *testing.T) {
+	_, err := runWithRestartsDuringMerge(701306)
+	require.KnownIssue(t, fmt.Sprint(err), "<nil>", "a restart after the merge raised directory/restore to version 2")
 }
 
 // In this schedule both generations have served, and no majority votes when they meet.
