@@ -88,4 +88,4 @@ and `ServiceOfTheFirstReleaseCanReadItsPacketsAsAnAuditor` is `KnownIssueFirstRe
 ## The check of refusals for budget
 
 promisecheck's `budget/refusal` required a site to spend its reserve whenever the heard packets were small, and reported four refusals during an outage. It now requires that only if the profile is rare with the unheard sites' bounds too, and the coverage is within reach.
-A second model read the change against [the manual](../docs/withheld-packets.md#a-site-near-its-limit), by which no estimate opens a reserve. The earlier check demanded what the manual forbids. Without missing sites the two are equal.
+A second model read the change against [the manual](../docs/withheld-packets.md#a-site-near-its-limit), by which no estimate opens a reserve. The earlier check demanded what the manual forbids.
