@@ -32,7 +32,7 @@ A model read each of these changes, and ran the restored tests.
 
 | check | had become | verdict |
 |---|---|---|
-| The 60 imports | 15 queries/s instead of 40, with half the budget | **Not restored.** With the original load and every answer recounted, two runs passed and one on busy cores failed: one packet of version 19 had 18 patients, and the case files gave 21. Whether the site or the checker was wrong is open |
+| The 60 imports | 15 queries/s instead of 40, with half the budget | **Not restored.** With the original load and every answer recounted, two runs passed and one on busy cores failed: one packet of version 19 had 18 patients, and the case files gave 21. The checker was right: [the site states another version](bugs/bug-outdated-packet-states-another-version.md) |
 | The property tests of the sections | 3 and 2 histories instead of 8 and 4 | **Restored.** The first takes 6 s instead of 3 |
 | `TestQueriesThatKeepWaitingInTheirSocketsAreRefused` | began in a sustained overload | **Restored.** It enters that state on a real socket, and must take at least 5 s to do so. It passed 20 of 20 runs on one busy core, in 5.4 to 5.8 s |
 | "A few queries" are no sustained overload | 2 refusals a second for 6 s, instead of 5 for 2 s | **Restored** beside the new case. At 5 a second for 6 s the coordinator says `sustained`, as documented, and a further case asserts that |

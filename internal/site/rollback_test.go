@@ -340,6 +340,17 @@ func TestKnownIssueEarlierCopyOfAWithdrawnPatientCounts(t *testing.T) {
 	require.KnownIssue(t, [2]bool{err == nil, errors.Is(err, versions.ErrRekeyedIDs)}, [2]bool{false, true}, [2]bool{true, false})
 }
 
+func TestKnownIssueExtendedCopyOfAWithdrawnPatientCounts(t *testing.T) {
+	t.Parallel()
+	n, cases := newTestNetwork(t), formatCases(20)+formatDistinctPatient("mrn-1001")
+	n.importCases(cases)
+	n.startSite()
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"mrn-1001"}, false))
+	copied := formatDistinctPatient("mrn-7345")
+	_, err := n.tryImport(cases+copied+strings.Replace(copied, "1,platinum", "2,taxane", 1), versions.ImportOptions{})
+	require.KnownIssue(t, [2]bool{err == nil, errors.Is(err, versions.ErrRekeyedIDs)}, [2]bool{false, true}, [2]bool{true, false})
+}
+
 func TestImportOnAnEmptyDiskIsComparedWithTheStore(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

@@ -13,6 +13,8 @@ After a lost import the site has no record of its patients. It notices a withdra
 
 **Open.** Only new ids are compared, so a copy that was imported before the site knew of the withdrawal counts. An old disk image that imports without the store gets there too.
 Comparing all ids would stop every later import for a pair that the hospital has confirmed, unless the version stored those pairs. That was not built. Test: `TestKnownIssueEarlierCopyOfAWithdrawnPatientCounts`.
+While the withdrawn id is exported, only an equal record counts as a copy, so a second id with a further course counts too. A model tester confirmed that with `site import`.
+A test for a superset would also stop imports for unrelated patients with longer records, and was not tried. Test: `TestKnownIssueExtendedCopyOfAWithdrawnPatientCounts`.
 
 **Cost.** One pass over the previous version's patients in an import that follows an unapplied withdrawal. Not measured.
 

@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestPaidReplyHasOnlyUnchangedPatients(t *testing.T) {
@@ -73,4 +74,29 @@ func TestUnsentBoundCoversLaterCoursesOfCountedPatients(t *testing.T) {
 			t.Errorf("%+v: the unsent bound is %d, expected %d rounded up", test, reply.Packet.UnsentBound, lackingCount)
 		}
 	}
+}
+
+// The correction moves a row of version 2 to version 3, so findLastGeneration counts only two patients in version 2.
+func TestKnownIssueOutdatedPacketStatesAVersionWithOtherCounts(t *testing.T) {
+	t.Parallel()
+	asked, courses := parseKey(t, "COAD|APC||"), parseCourses(repeatCourse("p", 10, "COAD - APC")...)
+	first := buildVersion(t, nil, slices.Clone(courses[:4]))
+	second := buildVersion(t, first, slices.Clone(courses[:7]))
+	requirePatientCount(t, second, asked, 7)
+	courses[6].Outcomes[0] = cohort.OutcomeFailure
+	paid, _ := first.Release(asked)
+	reply, _ := buildVersion(t, second, courses).ComputePaidReply(asked, func(id evidence.ReleaseID) bool { return id == paid.ReleaseID }, &Scratch{})
+	require.Equal(t, reply.Packet.PatientCount, 4)
+	require.KnownIssue(t, reply.Packet.EvidenceVersion, 1, 2)
+}
+
+// After a restore of both the site and the store, no ledger lists the sent packets, so the repeated import cannot prune.
+func TestKnownIssueRepeatedImportLacksThePacketsOfAPrunedOne(t *testing.T) {
+	t.Parallel()
+	asked, courses := parseKey(t, "COAD|APC||"), parseCourses(repeatCourse("p", 11, "COAD - APC")...)
+	first := buildVersion(t, nil, slices.Clone(courses[:10]))
+	lost, _ := require.Value(Build(BuildInput{Number: 2, Courses: slices.Clone(courses), Previous: first, Definition: testDefinition, Key: testKey,
+		IsUnsent: func(evidence.ReleaseID, uint64) bool { return true }})).Release(asked)
+	repeated, _ := buildVersion(t, first, courses).Release(asked)
+	require.KnownIssue(t, lost.PatientCount-repeated.PatientCount, 0, 1)
 }
