@@ -24,6 +24,8 @@ var (
 	idColumnPatterns = []*lazyregexp.Regexp{lazyregexp.New(`(?i)^patient[ _.-]?ids?$`), lazyregexp.New(`(?i)^(id|mrn|patient)s?$`)}
 	// separatorHint is the first line that some spreadsheets write.
 	separatorHint = lazyregexp.New(`(?i)^sep=.\n`)
+	// datePattern matches a numeric date with an optional time.
+	datePattern = lazyregexp.New(`^(20\d\d[-./]\d\d?[-./]\d\d?|\d\d?[-./]\d\d?[-./]20\d\d)( \d\d?:\d\d(:\d\d)?)?$`)
 )
 
 // NormalizePatientID returns the form in which an import stores the id, without the
@@ -93,11 +95,11 @@ func getFormat(text string) string {
 
 // isTitle reports whether a row above the header has no id, in its column or alone. An id can have spaces too, as an NHS number does.
 func isTitle(cells []string, column int, idFormats map[string]bool) bool {
-	if column >= len(cells) || cells[column] == "" {
+	if column >= len(cells) || cells[column] == "" || datePattern.MatchString(cells[column]) && !idFormats[getFormat(cells[column])] {
 		column = 0
 	}
 	format := getFormat(cells[column])
-	return strings.Contains(format, " ") && strings.Contains(format, "A") && !idFormats[format]
+	return strings.Contains(format, " ") && (strings.Contains(format, "A") || datePattern.MatchString(cells[column])) && !idFormats[format]
 }
 
 // findIDColumn returns -1 as headerIndex if no row is a header.

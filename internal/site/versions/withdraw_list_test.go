@@ -52,3 +52,17 @@ func TestIDsWithSpacesAboveTheHeaderAreNoTitle(t *testing.T) {
 		require.ErrorContains(t, err, "line 1 has 2 values")
 	}
 }
+
+func TestTitleCanHaveADateInTheIDColumn(t *testing.T) {
+	for list, expected := range map[string][]string{
+		"Withdrawal list,2026-01-10\nName,Patient ID\nAnn Doe,p1\n":       {"p1"},
+		"Exported on,10.1.2026 12:00:05\nName,Patient ID\nAnn Doe,1234\n": {"1234"},
+		"2026-01-10 12:00\npatient_id\n943 476 5919\n":                    {"943 476 5919"},
+	} {
+		if patientIDs, err := ReadPatientIDs(strings.NewReader(list)); err != nil || !slices.Equal(patientIDs, expected) {
+			t.Errorf("%q gives %q and %v, expected %q", list, patientIDs, err, expected)
+		}
+	}
+	_, err := ReadPatientIDs(strings.NewReader("Ann Doe,2026-01-10\nName,Patient ID\nZoe Roe,2026-41-77\n"))
+	require.ErrorContains(t, err, "line 1 has 2 values")
+}
