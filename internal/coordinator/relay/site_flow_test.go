@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestBacklogIsAQueueThatKeepsGrowing(t *testing.T) {
@@ -27,4 +29,35 @@ func TestBacklogIsAQueueThatKeepsGrowing(t *testing.T) {
 			t.Errorf("%s: hasBacklog is %v, expected %v", name, hasBacklog, test.expected)
 		}
 	}
+}
+
+// A narrow uplink needs 1.2 s for the replies to each round of 8 scatters. Two rounds are 3 s apart, and three more form a queue.
+func TestKnownIssueSlowRoundsCountAsTheSitesOwnDelay(t *testing.T) {
+	const roundSize, roundTime = 8, 1200 * time.Millisecond
+	hasQueueAfter := func(earlierSendTimes ...time.Duration) bool {
+		var stream siteFlow
+		sendRound := func(sentAt time.Duration) {
+			for range roundSize {
+				stream.recordRequest(stream.lastRequestID+1, 0, sentAt)
+			}
+		}
+		receiveRound := func(now time.Duration) {
+			for range roundSize {
+				stream.recordReply(stream.acknowledgedID+1, now)
+			}
+		}
+		sendRound(time.Second)
+		receiveRound(time.Second + 20*time.Millisecond)
+		for _, sentAt := range earlierSendTimes {
+			sendRound(sentAt)
+			receiveRound(sentAt + roundTime)
+		}
+		for index := range 3 {
+			sendRound(8*time.Second + time.Duration(index)*300*time.Millisecond)
+		}
+		receiveRound(8*time.Second + roundTime)
+		return stream.hasAdvancingQueue(10 * time.Second)
+	}
+	require.Equal(t, hasQueueAfter(), true)
+	require.KnownIssue(t, hasQueueAfter(2*time.Second, 5*time.Second), true, false)
 }
