@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/sequence"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // extraFaults are added to the usual schedule one kind at a time. Each defect turns off the protection against its kind.
@@ -166,4 +167,18 @@ func TestSimulationWithPairedFaults(t *testing.T) {
 			})
 		}
 	}
+}
+
+// In this schedule two nodes recover, and wait for the log of a third one.
+func TestKnownIssueCorruptFileStallsTwoRecoveries(t *testing.T) {
+	const seed = 702828
+	s := newSimulation(seed, noDefect)
+	extraFaults["partial recovery"].enable(s, seed)
+	extraFaults["corrupt files"].enable(s, seed)
+	err := s.run()
+	for _, n := range s.nodes {
+		t.Logf("%s has the unreadable key %q, and has lost its disk: %t", s.members[n.index], n.unreadableKey, n.hasLostDisk)
+	}
+	require.Equal(t, errors.Is(err, errUnsafe), false)
+	require.KnownIssue(t, err != nil, false, true)
 }
