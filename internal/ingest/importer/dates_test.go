@@ -121,3 +121,23 @@ func TestWorkbookIsReadLikeCSV(t *testing.T) {
 		}
 	}
 }
+
+func TestDoubtfulDeathDecidesOnlyCertainOutcomes(t *testing.T) {
+	const header = "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers,start_date,death_date,last_contact_date\n"
+	const deceased, course = "b,LUAD,IV,1,carboplatin,PR,,2021-01-20,2021-05-03,2021-05-01\n", ",LUAD,IV,1,carboplatin,PR,,2021-01-20,"
+	for name, test := range map[string]struct {
+		rows, expectedOutcomes string
+		hasNote                bool
+	}{
+		"unknown beside empty cells": {"a" + course + "unknown,2021-10-15\nc" + course + ",2021-10-15\nd" + course + ",2022-05-01\ne" + course + "Unknown,2022-05-01\n", "SFF SS- SSS SSS SSS", true},
+		"unknown for the living":     {"a" + course + "unknown,2021-10-15\nd" + course + "unknown,2022-05-01\n", "SFF SSS SSS", false},
+		"two dates":                  {"a" + course + "2021-09-20,2021-09-01\na,LUAD,IV,2,docetaxel,PR,,2021-08-20,2022-09-20,2021-09-01\n", "SFF SS- S--", true},
+		"a month and its day":        {"a" + course + "2021-09,2021-09-01\na,LUAD,IV,2,docetaxel,PR,,2021-08-20,2021-09-20,2021-09-01\n", "SFF SSF SFF", false},
+	} {
+		result := require.Value(readFiles(t, map[string]string{"a.csv": header + deceased + test.rows}, "a.csv", "dates = {deaths_complete = true}"))
+		hasNote := strings.Contains(fmt.Sprint(result.Notes), "death_date: the ")
+		if actual := formatOutcomes(result); actual != test.expectedOutcomes || hasNote != test.hasNote {
+			t.Errorf("%s: the outcomes are %q, expected %q; the notes are %v", name, actual, test.expectedOutcomes, result.Notes)
+		}
+	}
+}

@@ -60,6 +60,8 @@ type tableRow struct {
 	hasOutcome bool
 	// statesTreatment is set if a therapy, a line or a response shows that the row's drug was given for the cancer.
 	statesTreatment bool
+	// hasUnknownDeath is set if the cell of the death has the word "unknown".
+	hasUnknownDeath bool
 }
 
 func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
@@ -147,6 +149,10 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 			if text != "" {
 				row.dates[kind] = t.dates.parseCell(text)
 			}
+		}
+		if row.dates[dateDeath] == nil {
+			row.hasUnknownDeath = mapping.Fold(fields[t.dates.firstColumn+dateDeath]) == "unknown"
+			t.dates.countUndatedCell(row.hasUnknownDeath)
 		}
 	}
 	t.countValues(row, fields)

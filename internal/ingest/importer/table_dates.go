@@ -47,6 +47,8 @@ type dateReader struct {
 	cellCounts, unreadableCounts [dateCount]int
 	// deathCounts holds the number of patients for each calendar date of death.
 	deathCounts map[timeline.Date]int
+	// unknownDeathCount counts the rows with hasUnknownDeath, and emptyDeathCount the others without a date of death.
+	unknownDeathCount, emptyDeathCount int
 	// distinctCells holds the calendar dates of each column.
 	distinctCells [dateBirth]map[*dateCell]bool
 }
@@ -64,6 +66,14 @@ func newDateReader(columns columnSet, terms *mapping.Mapping) *dateReader {
 }
 
 func (d *dateReader) isCalendar() bool { return d.firstColumn == firstDateColumn }
+
+func (d *dateReader) countUndatedCell(hasUnknownDeath bool) {
+	if hasUnknownDeath {
+		d.unknownDeathCount++
+	} else {
+		d.emptyDeathCount++
+	}
+}
 
 func (d *dateReader) getColumnName(kind int) string { return mapping.ColumnNames[d.firstColumn+kind] }
 
@@ -218,7 +228,11 @@ type datedRow struct {
 func (t *courseTable) resolveDates(row *tableRow) datedRow {
 	resolved := datedRow{tableRow: row}
 	var dates [dateCount]timeline.Date
-	isDeathUndated := false
+	// A file that mostly writes "unknown" uses it for the living. Otherwise the patient may have died after the last contact.
+	isDeathUndated := row.hasUnknownDeath && t.dates.unknownDeathCount <= t.dates.emptyDeathCount
+	if isDeathUndated {
+		t.addCellNote(row, t.dates.firstColumn+dateDeath, "the death is unknown, so the patient counts as alive only until the last contact")
+	}
 	if cell := row.dates[dateBirth]; cell != nil {
 		dates[dateBirth], _ = t.dates.getDate(cell)
 		if t.result.today.IsBefore(dates[dateBirth]) {

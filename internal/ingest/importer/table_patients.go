@@ -112,16 +112,25 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 		applyUnnamedTreatments(rows)
 	}
 	// Some exports state the death on one row of the patient only, and the last contact of each course.
-	var death, lastContact timeline.Date
+	var death, latestDeath, lastContact timeline.Date
 	isDeathUnreadable, hasMistypedDeath := false, false
 	for index := range rows {
 		hasMistypedDeath = hasMistypedDeath || rows[index].followUp.IsDeathUndated
 		isDeathUnreadable = isDeathUnreadable || rows[index].isUnreadable[dateDeath]
+		latestDeath = timeline.SelectLater(latestDeath, rows[index].followUp.Death)
 		death, lastContact = timeline.SelectEarlier(death, rows[index].followUp.Death), timeline.SelectLater(lastContact, rows[index].followUp.LastContact)
 	}
 	t.result.hasRecordedDeath = t.result.hasRecordedDeath || death.IsKnown
+	// Day offsets can count from each row's own start.
+	hasConflictingDeaths := t.dates.isCalendar() && death.IsBefore(latestDeath)
+	if hasConflictingDeaths {
+		t.addCellNote(rows[0].tableRow, t.dates.firstColumn+dateDeath, "the patient's rows have different dates, so the death is read as any day between them")
+	}
 	for index := range rows {
 		row := &rows[index]
+		if hasConflictingDeaths {
+			row.followUp.Death = timeline.Date{First: death.First, Last: latestDeath.Last, IsKnown: true}
+		}
 		row.followUp.Death, row.followUp.LastContact = cmp.Or(row.followUp.Death, death), lastContact
 		row.followUp.IsDeathUndated = hasMistypedDeath && !death.IsKnown
 		if isDeathUnreadable || slices.Contains(row.isUnreadable[:dateEnd], true) || !t.columns.hasDate(dateLastContact) {
