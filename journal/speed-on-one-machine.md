@@ -80,3 +80,16 @@ So the tail came with method 5 and network version 5. Only 6 to 12 of the 4,000 
 
 The lead in CPU of the earlier comparison, 34 to 36 against 37 to 39 ms, is gone, and more queries wait. The seeds differ from that comparison's, and no fix was measured alone.
 The store's share may be the [shrinking leases](bugs/bug-idle-leases-accumulate.md). The waiting share is at the 1% beyond which the p99 jumps.
+
+## The peak after the last fixes
+
+fc7bf43e and e434c132 alternated on 32 idle cores, for 60 s each from a cold start, with seed 7411 and the case files. No call failed, and the check found no violation. The p99 counts no needless escalation as a miss.
+
+| pair | p50 ms: fc7bf43e, e434c132 | p99 ms | CPU ms | queries that wait | needless escalations |
+|---|---|---|---|---|---|
+| 1 | 161.2, 161.4 | 210.3, 210.3 | 37.9, 37.7 | 0.85, 0.95% | 7, 1 |
+| 2 | 160.5, 160.8 | 202.5, 204.1 | 36.2, 36.6 | 0.84, 0.97% | 7, 1 |
+| 3 | 160.1, 160.5 | 200.2, 203.4 | 35.4, 35.4 | 0.80, 0.95% | 7, 1 |
+
+All fixes together cost about 0.3 ms of the median, 0 to 3 ms of the p99, and a further 0.1 to 0.15% of waiting queries. No fix was measured alone, and one seed shows nothing of the spread between seeds.
+The new build has 17 or 18 more escalations of 12,000, for a reason that was not examined. The second run's host was disturbed.
