@@ -216,6 +216,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [A seeded simulation of the whole cluster](cluster-simulation.md) | current |
 | [Failing each file operation of a site](file-faults.md) | current |
 | [Checking every answer, and what the fault tests found](history-checker.md) | current |
+| [The last check of network version 5](fault-check-version-5.md) | current |
 | [Fault check of the whole release at 400 sites](fault-check-final.md) | current |
 | [A repeatable record, and the upgrade test](record-tool.md) | current |
 | [Fault and upgrade check of network version 4](fault-check-version-4.md) | current |

@@ -141,4 +141,4 @@ Each ran once. Under method 5 the entry asks again, and the packets have 1,860 o
 | script | why it fails | verdict |
 |---|---|---|
 | `notation/misread-notation` | None of its 170 cases is misread. One of 49 controls expects the class `egfr_inhibitor` to lead, with a warning, beside EGFR C797S | The control is outdated. The class's courses can be of osimertinib, and method 5 [suggests no class on a drug that the patient cannot have](bugs/bug-class-suggested-on-barred-regimen.md). The script's own cases accept that result for C797X. No second reader has checked this |
-| `recovery/store-init-refused-with-four-nodes` | `store init` succeeds, but the store then waits for the listed node that never started | A [known issue](bugs/bug-restored-store-waits-for-unstarted-node.md), and a cost of not discarding a later member's answers. The script is right |
+| `recovery/store-init-refused-with-four-nodes` | `store init` succeeds, but in some runs the store then waits for the listed node that never started | A [known issue](bugs/bug-restored-store-waits-for-unstarted-node.md), and a cost of not discarding a later member's answers. The script is right |

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,27 @@ func TestKnownIssueSitesWithoutARouteFailQueries(t *testing.T) {
 		c.waitForResults(driver)
 	}))
 	require.KnownIssue(t, result.err != nil, false, true)
+}
+
+// The same three coordinators are paused, and the fourth one that could relay has no stream of the healthy site.
+func TestKnownIssueSitesWithoutARouteAreSavedAsOffline(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	var results []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		for _, node := range c.hospitals[0].routes {
+			node.hadFault = true
+			node.setPaused(true)
+		}
+		for range 20 {
+			results = append(results, c.submitQuery(c.findCoordinator("r003-c0"), c.newQuery(rareIndex)))
+			driver.sleep(250 * time.Millisecond)
+		}
+		driver.sleep(2 * queryTimeout)
+	}))
+	isEscalation := func(result *response) bool { return result.err == nil && !result.record.Decision.HasFigures() }
+	require.KnownIssue(t, slices.ContainsFunc(results, isEscalation), false, true)
 }
 
 // The query waits for a new entry, which then has too little time to find that a needed site is late.
