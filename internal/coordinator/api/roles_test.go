@@ -34,6 +34,13 @@ func runWithRoleHook(t *testing.T, beforeRoleRead func(context.Context, *fixture
 	for _, isForwarding := range []bool{false, true} {
 		f, signToken := newProviderFixture(t)
 		server := f.handlers[0].(*Handler).server
+		// A new server reads server.Store in the background, once for each issuer.
+		for _, issuer := range server.network.Load().OIDCIssuers {
+			require.WaitUntil(t, time.Minute, "the subject claims are read", func() bool {
+				_, isCached := server.roles.claimsByKey.Load(server.newRoleCacheKey(subjectClaimsKeyPrefix + issuer.Name))
+				return isCached
+			})
+		}
 		server.Store = roleHookStore{f.store, func(ctx context.Context) error { return beforeRoleRead(ctx, f) }}
 		if isForwarding {
 			server.Entries = &repeatingForwarder{entry: f.handlers[1].(*Handler)}
