@@ -207,6 +207,9 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"8895bf93567ca4bb532a92bf656943feceaabf015ca0e561e07f6ad330b917b3": func(index int) []byte {
 			return answergen.DrawRecord(suggestion.MethodVersion4, 1, index).AnswerJSON()
 		},
+		"520a975c2f8d541d3a165d553b4a1150ddb7b766331ccc62d863cfb013ae8463": func(index int) []byte {
+			return answergen.DrawRecord(suggestion.MethodVersion5, 1, index).AnswerJSON()
+		},
 	} {
 		hash := sha256.New()
 		for index := range 1000 {
