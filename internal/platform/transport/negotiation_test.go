@@ -7,7 +7,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-const earlierVersion, currentVersion, laterVersion = "oncopool/4", "oncopool/5", "oncopool/6"
+const earlierVersion, currentVersion, laterVersion = "oncopool/5", "oncopool/6", "oncopool/7"
 
 func TestPeersNegotiateTheNewestCommonVersion(t *testing.T) {
 	both := []string{laterVersion, currentVersion}
@@ -41,8 +41,8 @@ func TestPeersWithoutACommonVersionFailWithTheCause(t *testing.T) {
 		clientVersions, serverVersions []string
 		expected                       string
 	}{
-		"newer client":               {[]string{laterVersion}, nil, "no protocol version in common; this node has [oncopool/6]"},
-		"newer server":               {nil, []string{laterVersion}, "no protocol version in common; this node has [oncopool/5 oncopool/4]"},
+		"newer client":               {[]string{laterVersion}, nil, "no protocol version in common; this node has [oncopool/7]"},
+		"newer server":               {nil, []string{laterVersion}, "no protocol version in common; this node has [oncopool/6 oncopool/5"},
 		"server without negotiation": {nil, []string{}, "r01-c0 negotiates no protocol version; upgrade it"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,7 @@ import "strconv"
 // A release keeps the newest version of the release before it. See docs/upgrades.md.
 const (
 	OldestVersion = 4
-	NewestVersion = 5
+	NewestVersion = 6
 )
 
 // ListProtocols returns the ALPN names of the versions from NewestVersion down to oldestVersion.

@@ -4,9 +4,9 @@ package overlay
 const GreetingText = "greeting of the next release"
 
 // NextRelease stands for the release after this one. It adds fields, a message in each direction
-// of a site's stream, a setting, and a format of a site's state files that needs network version 6.
+// of a site's stream, a setting, and a format of a site's state files that needs network version 7.
 var NextRelease = []Patch{
-	{"internal/platform/transport/version.go", "NewestVersion = 5", "NewestVersion = 6"},
+	{"internal/platform/transport/version.go", "NewestVersion = 6", "NewestVersion = 7"},
 	{"internal/platform/wire/coordinator.go", "return appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay)",
 		"return append(appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay), 7)"},
 	{"internal/platform/wire/coordinator.go", "type Presence struct {", "type Presence struct {\nAdded [2]int"},
@@ -20,5 +20,5 @@ var NextRelease = []Patch{
 	{"internal/node/node.go", `"starting", `, `"starting", "contact", shared.Network.Contact, `},
 	{"internal/site/datadir/datadir.go", "import (", "import (\n\"tolvera.example/oncopool/internal/platform/config\""},
 	{"internal/site/datadir/datadir.go", "const fileFormat = 2", "const fileFormat = 3"},
-	{"internal/site/datadir/datadir.go", "{fileFormat, value}", "{min(fileFormat, config.GetNetworkVersion()-3), value}"},
+	{"internal/site/datadir/datadir.go", "{fileFormat, value}", "{min(fileFormat, config.GetNetworkVersion()-4), value}"},
 }

@@ -146,11 +146,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		s.Run("site budget --limit 200000000 --config " + site.ConfigFile)
 		s.Run("cluster restart --dir cluster " + site.Name)
 		s.Run("cluster restart --dir cluster --node-binary " + next)
-		if output := runNext("network raise-version --dir cluster"); !strings.Contains(output, "version is 6") {
+		if output := runNext("network raise-version --dir cluster"); !strings.Contains(output, "version is 7") {
 			t.Errorf("raise-version after the upgrade printed: %s", output)
 		}
-		if !harness.PollUntil(func() bool { return hasLogged(`"network_version":6`) }) {
-			t.Error("the site did not apply network version 6")
+		if !harness.PollUntil(func() bool { return hasLogged(`"network_version":7`) }) {
+			t.Error("the site did not apply network version 7")
 		}
 		runNext("site budget --limit 300000000 --config " + site.ConfigFile)
 	})
@@ -159,7 +159,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			t.Errorf("the upgraded site did not log %q", expected)
 		}
 	}
-	s.RequireFailure("site run --config "+site.ConfigFile, "network_version is 6")
+	s.RequireFailure("site run --config "+site.ConfigFile, "network_version is 7")
 	_, err := datadir.ReadStateFile[control.Settings](filepath.Join(site.DataDir, datadir.SettingsFileName))
 	require.ErrorContains(t, err, "unsupported format 3")
 }

@@ -18,7 +18,7 @@ func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
 		if !hasMethodVersion(answer.MethodVersion4) {
 			s.T.Fatalf("an answer before raise-version does not have method version %d", answer.MethodVersion4)
 		}
-		s.WaitForOutput("network raise-version --dir cluster", "version is 5")
+		s.WaitForOutput("network raise-version --dir cluster", "version is 6")
 		if !harness.PollUntil(func() bool { return hasMethodVersion(answer.MethodVersion) }) {
 			s.T.Errorf("no answer after raise-version has method version %d", answer.MethodVersion)
 		}
