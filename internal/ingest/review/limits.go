@@ -37,8 +37,7 @@ func (l *List) checkShare(affectedCount, patientCount, limitPercent int) error {
 	if 100*affectedCount <= limitPercent*patientCount {
 		return nil
 	}
-	getCount := func(entry Entry) int { return l.affectingCounts[[2]string{entry.Table, FoldKey(entry.Key)}] }
-	first := slices.MaxFunc(l.ListEntries(), func(a, b Entry) int { return getCount(a) - getCount(b) })
+	first := slices.MaxFunc(l.ListEntries(), func(a, b Entry) int { return a.affectingCount - b.affectingCount })
 	return fmt.Errorf("%d of %d patients have an unresolved term, more than %d%%; the most frequent is [%s] %.128q",
 		affectedCount, max(patientCount, affectedCount), limitPercent, first.Table, first.Key)
 }

@@ -26,7 +26,19 @@ type Item struct { //nolint:errname // It is mostly a record, and an error only 
 	IsRequired bool `json:"required"`
 	// Cause is the parser's error for the term, if there is one.
 	Cause error `json:"-"`
+	// General is set for a code with one of its values. It is the item of the code alone.
+	General *Item `json:"-"`
 }
+
+// CodeTableName is the table of the records that no reader has a rule for. Most of its items are harmless.
+const CodeTableName = "codes"
+
+// maxValueCount is the number of a code's values that have their own items. With more, the code has one item.
+const maxValueCount = 12
+
+type entryKey [2]string
+
+func (i *Item) getEntryKey() entryKey { return entryKey{i.Table, FoldKey(i.Key)} }
 
 func (i *Item) Error() string {
 	if i.Cause != nil {
@@ -45,6 +57,8 @@ type Entry struct { //nolint:errname // It only embeds Item.
 	Item
 	OccurrenceCount int    `json:"occurrence_count"`
 	FirstLocation   string `json:"first_location"`
+	// affectingCount is the number of occurrences that count toward a limit.
+	affectingCount int
 }
 
 // List counts the unresolved terms of one export. Its zero value is empty. It is not safe for concurrent use.
@@ -52,45 +66,86 @@ type List struct {
 	// IsAnswered, if set, selects the items that Add skips.
 	IsAnswered func(*Item) bool
 
-	entries map[[2]string]*Entry
+	entries map[entryKey]*Entry
 	// isRequiredByPatient has a key for each affected patient. The value is set if one of the patient's items is required.
 	isRequiredByPatient map[string]bool
-	// affectingCounts holds the number of each entry's occurrences that count toward a limit.
-	affectingCounts map[[2]string]int
+	// valueKeys holds the keys of the entries that share an Item.General, until they are merged into its entry.
+	valueKeys map[entryKey][]entryKey
 }
 
 // Add records one occurrence of item. patientID is "" if the term can change no count, so that it does not count toward a limit.
 func (l *List) Add(item *Item, location, patientID string) {
-	if l.IsAnswered != nil && l.IsAnswered(item) {
+	l.AddOccurrences(item, location, patientID, 1)
+}
+
+// AddOccurrences is Add for occurrenceCount occurrences. With 0, it only marks the patient as affected by item.
+func (l *List) AddOccurrences(item *Item, location, patientID string, occurrenceCount int) {
+	if l.IsAnswered != nil && (l.IsAnswered(item) || item.General != nil && l.IsAnswered(item.General)) {
 		return
 	}
 	if l.entries == nil {
-		l.entries, l.isRequiredByPatient, l.affectingCounts = map[[2]string]*Entry{}, map[string]bool{}, map[[2]string]int{}
+		l.entries = map[entryKey]*Entry{}
+		l.isRequiredByPatient = map[string]bool{}
+		l.valueKeys = map[entryKey][]entryKey{}
 	}
-	key := [2]string{item.Table, FoldKey(item.Key)}
-	entry := l.entries[key]
-	if entry == nil {
-		entry = &Entry{Item: *item, FirstLocation: location}
-		l.entries[key] = entry
-	}
-	entry.OccurrenceCount++
+	entry := l.getOrAddEntry(item, location)
+	entry.OccurrenceCount += occurrenceCount
 	entry.IsRequired = entry.IsRequired || item.IsRequired
 	if patientID != "" {
-		l.affectingCounts[key]++
+		entry.affectingCount++
 		l.isRequiredByPatient[patientID] = l.isRequiredByPatient[patientID] || item.IsRequired
 	}
 }
 
-// ListEntries returns the distinct items, most frequent first.
-func (l *List) ListEntries() []Entry {
-	entries := make([]Entry, 0, len(l.entries))
-	for _, entry := range l.entries {
-		entries = append(entries, *entry)
+func (l *List) getOrAddEntry(item *Item, location string) *Entry {
+	key := item.getEntryKey()
+	if entry := l.entries[key]; entry != nil {
+		return entry
 	}
-	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(b.OccurrenceCount, a.OccurrenceCount), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
-	})
-	return entries
+	if item.General != nil {
+		generalKey := item.General.getEntryKey()
+		if len(l.valueKeys[generalKey]) == maxValueCount {
+			return l.mergeValues(item.General, l.valueKeys[generalKey], location)
+		}
+		l.valueKeys[generalKey] = append(l.valueKeys[generalKey], key)
+	}
+	l.entries[key] = &Entry{Item: *item, FirstLocation: location}
+	return l.entries[key]
+}
+
+// mergeValues moves the counts of those of keys that still have an entry to the entry of general, and returns that.
+func (l *List) mergeValues(general *Item, keys []entryKey, location string) *Entry {
+	merged := l.getOrAddEntry(general, location)
+	for _, key := range keys {
+		if entry := l.entries[key]; entry != nil {
+			merged.OccurrenceCount += entry.OccurrenceCount
+			merged.affectingCount += entry.affectingCount
+			delete(l.entries, key)
+		}
+	}
+	return merged
+}
+
+// isMinor reports whether e is a code that is not known to change a count.
+func (e *Entry) isMinor() bool { return e.Table == CodeTableName && e.affectingCount == 0 }
+
+// ListEntries returns the distinct items, most frequent first. The codes that affect no patient follow all others.
+func (l *List) ListEntries() []Entry {
+	var major, minor []Entry
+	for _, entry := range l.entries {
+		if entry.isMinor() {
+			minor = append(minor, *entry)
+		} else {
+			major = append(major, *entry)
+		}
+	}
+	for _, entries := range [][]Entry{major, minor} {
+		slices.SortFunc(entries, func(a, b Entry) int {
+			return cmp.Or(
+				cmp.Compare(b.OccurrenceCount, a.OccurrenceCount), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+		})
+	}
+	return append(major, minor...)
 }
 
 // ReplaceControlCharacters keeps the text of an export from acting on a terminal or ending a line.
