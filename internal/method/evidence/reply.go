@@ -61,6 +61,9 @@ type Packet struct {
 	Excluded uint64
 	// MostlyAltered has the bits of Excluded whose target the profile does not name, and over half of the matching patients have altered.
 	MostlyAltered uint64
+	// LifeTable is empty, or has a row for each therapy. It needs network version 6 and a request for it.
+	// Its courses are among those of Responders and NonResponders.
+	LifeTable []LifeTableRow
 
 	// Rendered is nil, or what document.PrerenderPacket has derived from the other fields.
 	Rendered []byte

@@ -70,6 +70,8 @@ type ReplyParser struct {
 	blocks   arena.Arena[Block]
 	earlier  arena.Arena[Packet]
 	partners arena.Arena[Partner]
+
+	lifeTables arena.Arena[LifeTableRow]
 }
 
 var (
@@ -77,6 +79,8 @@ var (
 	blockPool   arena.Pool[Block]
 	earlierPool arena.Pool[Packet]
 	partnerPool arena.Pool[Partner]
+
+	lifeTablePool arena.Pool[LifeTableRow]
 )
 
 // Reset ends the use of the packets that were parsed since the last Reset. Later ones share their memory with those of other parsers.
@@ -86,6 +90,8 @@ func (p *ReplyParser) Reset() {
 	p.blocks.Release()
 	p.earlier.Release()
 	p.partners.Release()
+	p.lifeTables.Pool = &lifeTablePool
+	p.lifeTables.Release()
 }
 
 // Parse is ParseReply for data that nobody modifies afterwards. The packet keeps it, so that

@@ -72,7 +72,8 @@ func (p *Packet) ComputeRemainder() Packet {
 
 // HasSections reports whether the packet has a field that AppendPacket does not encode.
 func (p *Packet) HasSections() bool {
-	return len(p.Blocks)+len(p.Partners) > 0 || p.Earlier != nil || p.Excluded|p.MostlyAltered != 0 || p.UnsentBound != 0 || p.UnpaidSections != 0
+	return len(p.Blocks)+len(p.Partners)+len(p.LifeTable) > 0 || p.Earlier != nil ||
+		p.Excluded|p.MostlyAltered != 0 || p.UnsentBound != 0 || p.UnpaidSections != 0
 }
 
 // validateSections requires that validateCounts has passed.
@@ -92,7 +93,7 @@ func (p *Packet) validateSections() error {
 	if p.UnpaidSections&^AllSections != 0 || p.UnpaidSections&p.GetSections() != 0 {
 		return fmt.Errorf("unpaid_sections %#x has an unknown section, or one that the packet has", p.UnpaidSections)
 	}
-	return errors.Join(p.validateBlocks(), p.validateEarlier(), p.validatePartners())
+	return errors.Join(p.validateBlocks(), p.validateEarlier(), p.validatePartners(), p.validateLifeTable())
 }
 
 func (p *Packet) validateBlocks() error {

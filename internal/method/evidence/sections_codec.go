@@ -25,6 +25,8 @@ const (
 	tagUnsentBound
 	// UnpaidSections.
 	tagUnpaidSections
+	// The result of appendLifeTable.
+	tagLifeTable
 )
 
 // AppendPacketWithSections appends AppendPacket, the total length of the sections, and the sections.
@@ -70,6 +72,9 @@ func appendSections(buffer []byte, packet *Packet) []byte {
 	}
 	if packet.UnpaidSections != 0 {
 		buffer = append(buffer, tagUnpaidSections, 1, byte(packet.UnpaidSections))
+	}
+	if len(packet.LifeTable) > 0 {
+		buffer = insertLength(appendLifeTable(append(buffer, tagLifeTable), packet), len(buffer)+1)
 	}
 	return buffer
 }
@@ -138,8 +143,10 @@ func (p *ReplyParser) parseSection(tag uint64, content []byte, packet *Packet) (
 		packet.UnsentBound = int32(min(reader.ReadUint(), UnknownBound)) // It saturates, so that an oversized one fails validation.
 	case tagUnpaidSections:
 		packet.UnpaidSections = SectionSet(min(reader.ReadUint(), math.MaxUint8))
+	case tagLifeTable:
+		err = p.readLifeTable(&reader, packet)
 	default:
-		err = fmt.Errorf("expected a tag up to %d", tagUnpaidSections)
+		err = fmt.Errorf("expected a tag up to %d", tagLifeTable)
 	}
 	if err != nil {
 		return err

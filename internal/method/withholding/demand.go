@@ -38,6 +38,9 @@ const (
 type Demand struct {
 	// Sections holds the sections that a packet must have, or state as unpaid. It is empty before method version 5.
 	Sections evidence.SectionSet
+	// NeedsLifeTable asks for evidence.Packet.LifeTable, under no_next_treatment_6m or alive_12m.
+	// It needs network version 6. A site without life tables ignores it.
+	NeedsLifeTable bool
 	// IsCommon is set unless the replies have shown that the profile is rare. The following fields are 0 without it.
 	IsCommon bool
 	// IsRepeated marks a further request for a packet that the replies have shown to be needed, and the first for a profile that is probably rare.
