@@ -72,7 +72,7 @@ linters:
               desc: only commands and tests import the testbed
         method-versions-read-no-clinical-rule:
           files:
-            - "**/internal/method/{evidence,document,pooling,tally,threshold,posterior,sensitivity,version1,version2,version3,suggestion}/*.go"
+            - "**/internal/method/{evidence,decision,frozen}/**"
             - "!$test"
           deny:
             - pkg: tolvera.example/oncopool/internal/method/vocabulary
@@ -85,6 +85,13 @@ linters:
               desc: a saved answer must not change with a release's vocabulary or clinical rules
             - pkg: tolvera.example/oncopool/internal/method/drug
               desc: a saved answer must not change with a release's vocabulary or clinical rules
+        only-studies-inspect-frozen-methods:
+          files:
+            - "!**/internal/testbed/**"
+            - "!$test"
+          deny:
+            - pkg: tolvera.example/oncopool/internal/method/frozen/inspect
+              desc: the product only reads, verifies and decides
         pure-packages:
           list-mode: lax
           files:

@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(./internal/method/{pooling,document,tally,threshold,posterior,sensitivity,version1,version2,version3,suggestion,answer})
+packages=(./internal/method/{frozen/...,answer})
 tests='Frozen|TestSavedRecordsStayReadable'
 
 work_directory=$(mktemp -d)

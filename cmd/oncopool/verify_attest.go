@@ -23,7 +23,6 @@ import (
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -74,10 +73,11 @@ func (f *attestFlags) loadRoots() (*x509.CertPool, error) {
 
 // checkAttestations prints each site that is not confirmed, and returns an error if there is a discrepancy.
 func (f *attestFlags) checkAttestations(command *cobra.Command, verified *client.Answer, packetsJSON []byte, roots *x509.CertPool) error {
-	query, err := document.ParsePackets(packetsJSON)
+	packets, err := answer.ParsePackets(packetsJSON)
 	if err != nil {
 		return err
 	}
+	query := packets.Inputs
 	bundle, err := f.loadBundle(command.Context(), verified.QueryID)
 	if err != nil {
 		return err

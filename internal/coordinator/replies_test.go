@@ -11,8 +11,8 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
 )
 
 // Indexes of the sites of region r1, which is not the region of cluster.submit's entry.
@@ -194,7 +194,7 @@ func TestRepeatsToASilentSiteAreCapped(t *testing.T) {
 func isReceivedFormOf(actual, sent evidence.Reply) bool {
 	expected, err := new(evidence.ReplyParser).Parse(evidence.AppendReply(nil, &sent), len(sent.Packet.Responders))
 	if err == nil && actual.Packet.Rendered != nil {
-		document.PrerenderPacket(&expected.Packet)
+		frozen.PrerenderPacket(&expected.Packet)
 	}
 	return err == nil && reflect.DeepEqual(actual, *expected)
 }

@@ -18,9 +18,8 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
-	"tolvera.example/oncopool/internal/method/tally"
 )
 
 const idSeparator = ":"
@@ -218,7 +217,7 @@ func hasUnheardEvidence(answer *client.Answer) bool {
 	holderCount := len(listUnheardHolders(answer))
 	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
 		if reason == "too_few_sites" {
-			return len(answer.Included)+holderCount >= tally.MinContributingSites
+			return len(answer.Included)+holderCount >= evidence.MinContributingSites
 		}
 		// The uncovered patients of a duplicate give this reason too, and no later query counts them.
 		if reason == "decisive_site_missing" && slices.Contains(answer.Reasons, "too_few_patients") {
@@ -362,7 +361,7 @@ func newAdviceReplacer(exact client.Profile) *strings.Replacer {
 // laterSteps matches a finding of its context. The patients with that finding need not have the target. It reads no outcome.
 func isDominatedByOtherTarget(result *Result, laterSteps []definition.Relaxation) bool {
 	isCauseOfEscalation := func(warning client.Warning) bool {
-		return warning.Code == client.WarningFindingNeeded && strings.Contains(result.Answer.Headline, suggestion.DescribeUnstatedTarget(warning.Gene))
+		return warning.Code == client.WarningFindingNeeded && strings.Contains(result.Answer.Headline, frozen.DescribeUnstatedTarget(warning.Gene))
 	}
 	matchesContext := func(step definition.Relaxation) bool {
 		return slices.ContainsFunc(step.Profile.Biomarkers, func(b client.Biomarker) bool { return slices.Contains(result.profile.Context, b) })

@@ -9,8 +9,8 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -42,7 +42,7 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Warnings = []client.Warning{{Code: outcome}}
 		case "unstated_target":
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: "no_clear_benefit"}}
-			answer.Headline, answer.Warnings = suggestion.DescribeUnstatedTarget("BRAF"), []client.Warning{{Code: client.WarningFindingNeeded, Gene: "BRAF"}}
+			answer.Headline, answer.Warnings = frozen.DescribeUnstatedTarget("BRAF"), []client.Warning{{Code: client.WarningFindingNeeded, Gene: "BRAF"}}
 		case "rule_warnings":
 			answer.Ranking = []client.RankedTherapy{{Therapy: "taxane", PatientCount: amplePatientCount}}
 			answer.Warnings = eligibility.FindWarnings(tumor, definition.DefaultDefinition().ListAssessedRows(tumor), []string{"taxane"})
@@ -50,7 +50,7 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Reasons, answer.Missing = []string{outcome}, []client.UnheardSite{{Site: "s0"}}
 		case "failing_disk", "dimension_needs_import":
 			reason := strings.Replace(outcome, "failing_disk", "unavailable", 1)
-			answer.Reasons, answer.Method = []string{"evidence_coverage"}, map[string]any{"version": float64(suggestion.MethodVersion5)}
+			answer.Reasons, answer.Method = []string{"evidence_coverage"}, map[string]any{"version": 5.0}
 			answer.Missing = []client.UnheardSite{{Reason: reason}}
 		case "unavailable", "offline":
 			answer.Reasons = []string{"site_coverage", "evidence_coverage"}

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -23,7 +23,7 @@ func TestConsultationOfAnEarlierReleaseKeepsItsBroaderAnswer(t *testing.T) {
 	} {
 		request := Request{QueryID: "q", Interpretation: client.Interpretation{Profile: test.tumor, Relaxations: definition.DefaultDefinition().ListRelaxations(test.tumor)}}
 		// With method 5, a step without an answer was refused, and its consultation ended there.
-		for version, expectedID := range map[int]string{suggestion.MethodVersion4: "q:" + test.finalStep, suggestion.MethodVersion5: "q"} {
+		for version, expectedID := range map[int]string{answer.MethodVersion4: "q:" + test.finalStep, answer.MethodVersion5: "q"} {
 			built, err := Build(t.Context(), request, func(_ context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
 				saved := &client.Answer{QueryID: queryID, Profile: tumor, Method: map[string]any{"version": float64(version)}}
 				switch queryID {
@@ -48,7 +48,7 @@ func TestConsultationOfAnEarlierReleaseKeepsItsBroaderAnswer(t *testing.T) {
 // The previous release showed the classes here. The choice of the level is not saved, and an upgraded network also asks
 // by method 4 until its version is raised, so a read cannot tell such a consultation from a new one that must withhold the class.
 func TestKnownIssueEarlierConsultationLosesItsSuggestionByClass(t *testing.T) {
-	method := map[string]any{"version": float64(suggestion.MethodVersion4)}
+	method := map[string]any{"version": float64(answer.MethodVersion4)}
 	classes := &client.Answer{Method: method, LeadingSet: []string{"taxane"}, Ranking: []client.RankedTherapy{{Therapy: "taxane", PatientCount: 40}}}
 	regimens := &client.Answer{Method: method, Unranked: []client.RankedTherapy{
 		{Therapy: "docetaxel + abiraterone", Drugs: []string{"docetaxel", "abiraterone"}, Reason: "failed", PatientCount: 30},

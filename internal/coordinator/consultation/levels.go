@@ -8,10 +8,10 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 // A consultation at regimen level asks each of its profiles at class level too, concurrently, and shows one of the two answers.
@@ -176,7 +176,7 @@ func isAwaitingImport(site client.UnheardSite, lacking *client.Answer) bool {
 	return site.Reason == evidence.ReasonDimensionNeedsImport.String()
 }
 
-func precedesMethod5(answer *client.Answer) bool {
-	version, _ := answer.Method["version"].(float64)
-	return version <= suggestion.MethodVersion4
+func precedesMethod5(saved *client.Answer) bool {
+	version, _ := saved.Method["version"].(float64)
+	return version <= answer.MethodVersion4
 }

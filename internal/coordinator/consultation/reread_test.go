@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -19,7 +19,7 @@ func isReadAsIncomplete(t *testing.T, level string, savedIDs ...string) bool {
 		if !slices.Contains(savedIDs, queryID) {
 			return nil, ErrNotAsked
 		}
-		method := map[string]any{"version": float64(suggestion.MethodVersion5)}
+		method := map[string]any{"version": float64(answer.MethodVersion5)}
 		return &client.Answer{QueryID: queryID, Profile: tumor, Method: method, Reasons: []string{"too_few_sites"}}, nil
 	})
 	require.NoError(t, err)

@@ -8,10 +8,10 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -95,7 +95,7 @@ func TestHolderThatCouldAddASuitableRowEndsTheBroadening(t *testing.T) {
 				barred := []client.RankedTherapy{{Therapy: "platinum", Reason: "failed", PatientCount: 400}}
 				return client.Answer{
 					Reasons: []string{"no_clear_benefit"}, Unranked: barred, Missing: offlineHolders, MissingCouldChangeTop: test.isFlagged,
-					Method: map[string]any{"version": float64(suggestion.MethodVersion5)},
+					Method: map[string]any{"version": float64(answer.MethodVersion5)},
 				}
 			case "q":
 				return client.Answer{Reasons: []string{"too_few_sites"}}
@@ -126,7 +126,7 @@ func TestClassesDoNotHideAHolderThatTheRegimensLack(t *testing.T) {
 	require.Equal(t, prefersRegimens(regimens, &classes), true)
 	classes.Included = []client.IncludedSite{{Site: "holder"}}
 	require.Equal(t, prefersRegimens(regimens, &classes), false)
-	regimens.Method = map[string]any{"version": float64(suggestion.MethodVersion5)}
+	regimens.Method = map[string]any{"version": float64(answer.MethodVersion5)}
 	require.Equal(t, prefersRegimens(regimens, &classes), true)
 }
 

@@ -82,7 +82,7 @@ func (s *Service) describeSaved(first, further *answer.Record) (client.FollowUp,
 		state.State, effect = client.FollowUpChanged, ", and the result has changed."
 	case further.Decision.HasFigures() && !first.Decision.HasFigures():
 		effect = ". No therapy is suggested, but the further answer now has figures."
-	case len(further.Decision.Ranking) == 0:
+	case len(further.Decision.LeadingSet) == 0:
 		effect = ", but still no therapy is suggested."
 	}
 	state.Message = cause + effect + changes.formatSentences()

@@ -5,9 +5,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/tally"
 )
 
 // minMethodVersion is that of the first release with follow-ups.
@@ -52,17 +50,22 @@ func mayPay(site *evidence.SiteResult, methodVersion int) bool {
 	return site.IsUnpaid() && site.GetAccount().Recovery != evidence.RecoveryNone
 }
 
-func findFailures(sites []evidence.SiteResult) document.Failures {
-	sums := tally.New(minMethodVersion, sites, 0)
-	return sums.FindFailures()
+// failures holds the conditions of an escalation that depend on no therapy's counts.
+type failures struct{ IsSiteCoverageLow, IsEvidenceCoverageLow, HasTooFewSites bool }
+
+func findFailures(sites []evidence.SiteResult) failures {
+	coverage := evidence.SumCoverage(sites)
+	return failures{
+		coverage.IsSiteCoverageLow(), coverage.IsEvidenceCoverageLow(), coverage.PacketCount < evidence.MinContributingSites,
+	}
 }
 
-func isCoverageLow(failures document.Failures) bool {
+func isCoverageLow(failures failures) bool {
 	return failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow
 }
 
 // listAbsentSites returns the value of gap.siteNames.
-func listAbsentSites(sites []evidence.SiteResult, methodVersion int, failures document.Failures) (names []string) {
+func listAbsentSites(sites []evidence.SiteResult, methodVersion int, failures failures) (names []string) {
 	for index := range sites {
 		if site := &sites[index]; canReturn(site, methodVersion) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
 			names = append(names, site.Name)
@@ -91,7 +94,7 @@ func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool)
 // Below the site coverage an entry does not tighten the bounds, so those of such an answer block nothing.
 func findBlockingSites(first *answer.Record, isAvailable func(siteName string) bool) (names []string, isBlocked bool) {
 	bestCase := projectSites(first.Inputs, isAvailable)
-	failures, areBoundsTight := findFailures(bestCase), first.Decision.SiteCoverage >= document.RequiredSiteCoverage
+	failures, areBoundsTight := findFailures(bestCase), first.Decision.SiteCoverage >= answer.RequiredSiteCoverage
 	return listAbsentSites(bestCase, first.Inputs.MethodVersion, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
 }
 
@@ -123,8 +126,8 @@ func findGap(record *answer.Record) gap {
 
 // isSuggestionSuppressed reports whether the heard evidence gave a suggestion, which the answer lacks because other evidence could change it.
 func isSuggestionSuppressed(reasons []string) bool {
-	isTooSparse := slices.Contains(reasons, document.ReasonTooFewSites) || slices.Contains(reasons, document.ReasonTooFewPatients)
-	return slices.Contains(reasons, document.ReasonDecisiveSiteMissing) && !isTooSparse
+	isTooSparse := slices.Contains(reasons, answer.ReasonTooFewSites) || slices.Contains(reasons, answer.ReasonTooFewPatients)
+	return slices.Contains(reasons, answer.ReasonDecisiveSiteMissing) && !isTooSparse
 }
 
 // IsNeeded reports whether sites that can return caused the escalation of record, or could change its result.
@@ -135,7 +138,7 @@ func IsNeeded(record *answer.Record) bool {
 // isChanged reports whether the answers suggest different therapies. An escalation suggests none. active has the former names of renamed ones.
 func isChanged(first, further *answer.Record, active *definition.Definition) bool {
 	listSuggested := func(record *answer.Record) (names []string) {
-		for _, name := range record.Decision.ListLeadingSet() {
+		for _, name := range record.Decision.LeadingSet {
 			names = append(names, active.GetOriginalName(name))
 		}
 		slices.Sort(names)

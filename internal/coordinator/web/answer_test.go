@@ -29,7 +29,7 @@ func TestPlotShowsAnswerFiguresAndTies(t *testing.T) {
 	c := startCoordinator(t, replies, definition.DefaultDefinition())
 	tumor := newLungProfile()
 	tumor.CancerType, tumor.Biomarkers[0].Variant = "CUP", "G719A" // no rule bars any of the six therapies
-	ranking := c.saveAnswer(tumor).Decision.Ranking
+	ranking := c.saveAnswer(tumor).Decision.Frozen.Ranking
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
 	b.waitForText(".verdict", "are suggested as a set", "one of them is at least 95% likely", "no surer because", "Platinum", "EGFR inhibitor", "not proof of benefit")
 	b.waitUntil(`[...document.querySelectorAll("td.rank")].map((cell) => cell.innerText).join() === "1=,1=,3,4,5,6"`)

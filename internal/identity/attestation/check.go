@@ -10,7 +10,6 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -52,7 +51,7 @@ type Finding struct {
 }
 
 // CheckAnswer returns a finding for each site of query, whose profile has profileKey. roots holds the network's root certificate.
-func (b *Bundle) CheckAnswer(query *document.Query, profileKey string, roots *x509.CertPool) ([]Finding, error) {
+func (b *Bundle) CheckAnswer(query *answer.Inputs, profileKey string, roots *x509.CertPool) ([]Finding, error) {
 	if b.QueryID != query.QueryID {
 		return nil, fmt.Errorf("the attestations are those of query %q, and the answer is that of %q", b.QueryID, query.QueryID)
 	}
@@ -101,7 +100,7 @@ type comparison struct {
 	gatheredAt, requestedAt int64
 }
 
-func newComparison(query *document.Query, statements []*Statement) comparison {
+func newComparison(query *answer.Inputs, statements []*Statement) comparison {
 	createdAt := query.CreatedAt.Unix()
 	compareDistances := func(first, second int64) int {
 		return cmp.Compare(max(first-createdAt, createdAt-first), max(second-createdAt, createdAt-second))

@@ -9,7 +9,6 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -20,7 +19,7 @@ const sentAt = 1_800_000_000
 
 // testSite is a site's entry in an answer, and its statement before the signature.
 type testSite struct {
-	query *document.Query
+	query *answer.Inputs
 	*evidence.SiteResult
 	Statement
 	signer       transport.Identity
@@ -40,7 +39,7 @@ func (s *testSite) signStatement() client.SiteAttestation {
 // judgeChangedSite returns the finding on one of three honestly included sites, after change.
 func judgeChangedSite(change func(*testSite)) Finding {
 	authority := require.Value(pki.NewAuthority("test"))
-	query := &document.Query{QueryID: "q", MethodVersion: answer.MethodVersion4, CreatedAt: time.Unix(sentAt, 0), Sites: make([]evidence.SiteResult, 3)}
+	query := &answer.Inputs{QueryID: "q", MethodVersion: answer.MethodVersion4, CreatedAt: time.Unix(sentAt, 0), Sites: make([]evidence.SiteResult, 3)}
 	bundle := &Bundle{QueryID: "q", Nonce: "nonce", RequestedAt: time.Now()}
 	for index, name := range []string{"a", "b", "c"} {
 		totals := evidence.Packet{EvidenceVersion: 1, ReleaseID: evidence.ReleaseID{name[0]}, PatientCount: 9, Responders: []int32{4}, NonResponders: []int32{5}}

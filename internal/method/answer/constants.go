@@ -1,34 +1,54 @@
 package answer
 
-import (
-	"tolvera.example/oncopool/internal/method/document"
-	"tolvera.example/oncopool/internal/method/tally"
+import "tolvera.example/oncopool/internal/method/evidence"
+
+// A method version identifies the operations, the constants and the document layout.
+const (
+	MethodVersion1 = 1
+	MethodVersion2 = 2
+	MethodVersion3 = 3
+	MethodVersion4 = 4
+	MethodVersion5 = 5
+	// MethodVersion is that of a new query.
+	MethodVersion = MethodVersion5
 )
+
+// GetMethodVersion returns the newest method version that every node of a network with networkVersion can read.
+func GetMethodVersion(networkVersion int) int { return min(networkVersion, MethodVersion) }
 
 // The minimums below which an answer has no figures.
 const (
-	RequiredSiteCoverage     = document.RequiredSiteCoverage
-	RequiredEvidenceCoverage = document.RequiredEvidenceCoverage
-	MinContributingSites     = tally.MinContributingSites
+	RequiredSiteCoverage     = evidence.RequiredSiteCoverage
+	RequiredEvidenceCoverage = evidence.RequiredEvidenceCoverage
+	MinContributingSites     = evidence.MinContributingSites
 )
 
-// Values of a Decision's Status, Reasons and Separation.
+// MaxWithheldPercent limits the bounds of an answer's withheld packets, as a share of the patients in its packets.
+const MaxWithheldPercent = evidence.MaxWithheldPercent
+
+// Values of Summary.Status.
 const (
-	StatusSuggestion           = document.StatusSuggestion
-	StatusInsufficientEvidence = document.StatusInsufficientEvidence
+	StatusSuggestion           = "suggestion"
+	StatusInsufficientEvidence = "insufficient_evidence"
+)
 
-	ReasonSiteCoverage        = document.ReasonSiteCoverage
-	ReasonEvidenceCoverage    = document.ReasonEvidenceCoverage
-	ReasonBudgetExhausted     = document.ReasonBudgetExhausted
-	ReasonDecisiveSiteMissing = document.ReasonDecisiveSiteMissing
-	ReasonTooFewSites         = document.ReasonTooFewSites
-	ReasonTooFewPatients      = document.ReasonTooFewPatients
-	ReasonNoClearBenefit      = document.ReasonNoClearBenefit
+// Values of Summary.Reasons.
+const (
+	ReasonSiteCoverage        = "site_coverage"
+	ReasonEvidenceCoverage    = "evidence_coverage"
+	ReasonBudgetExhausted     = "budget_exhausted"
+	ReasonDecisiveSiteMissing = "decisive_site_missing"
+	ReasonTooFewSites         = "too_few_sites"
+	ReasonTooFewPatients      = "too_few_patients"
+	ReasonNoClearBenefit      = "no_clear_benefit"
+)
 
-	SeparationClear = document.SeparationClear
-	SeparationClose = document.SeparationClose
-	SeparationNone  = document.SeparationNone
+// Values of an answer's separation. An escalation has SeparationNone.
+const (
+	SeparationClear = "clear"
+	SeparationClose = "close"
+	SeparationNone  = "none"
 )
 
 // EscalationMessage is the message of every answer without a suggestion.
-const EscalationMessage = document.EscalationMessage
+const EscalationMessage = "insufficient evidence, escalate"

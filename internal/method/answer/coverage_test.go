@@ -25,7 +25,7 @@ func TestStatedCoverageNeverExceedsTheTrueOne(t *testing.T) {
 		}
 		decision := answer.Decide(newLungInputs(sites))
 		if share := heardCount / patientCount; decision.EvidenceCoverage > share || decision.HasFigures() && share < 0.9 {
-			t.Fatalf("outcome %+v at a true coverage of %v", decision.Outcome, share)
+			t.Fatalf("outcome %+v at a true coverage of %v", decision.Frozen.Outcome, share)
 		}
 		if decision.HasFigures() && heardCount < patientCount {
 			figuresCount++

@@ -66,17 +66,17 @@ func newInputs(p profile.Profile, groups ...[]evidence.SiteResult) *answer.Input
 // summarize lists the reasons or the ranking, and then whatever else is set.
 func summarize(d *answer.Decision) string {
 	words := slices.Clone(d.Reasons)
-	for _, entry := range d.Ranking {
+	for _, entry := range d.Frozen.Ranking {
 		if entry.IsTiedWithLeader {
 			entry.Therapy = "=" + entry.Therapy
 		}
 		words = append(words, entry.Therapy)
 	}
 	if d.Status == answer.StatusSuggestion {
-		words = append(words, d.Separation)
+		words = append(words, d.Frozen.Separation)
 	}
-	words = append(words, d.ReversalPossible...)
-	for _, row := range d.Unranked {
+	words = append(words, d.Frozen.ReversalPossible...)
+	for _, row := range d.Frozen.Unranked {
 		words = append(words, strings.TrimSuffix("-"+row.Therapy+":"+row.Reason, ":"+answer.ReasonNoClearBenefit))
 	}
 	for index, isSet := range []bool{d.MissingCouldChangeTop, d.ShouldWait, d.ShedCouldChangeResult} {
@@ -199,15 +199,15 @@ func TestEvidenceCoverageIsDecidedExactlyAndShownRoundedDown(t *testing.T) {
 	for bound, expected := range map[int32]float64{0: 1, 1: 0.95, 18: 0.95, 19: 0.9, 40: 0.9, 41: 0.85, evidence.UnknownBound: 0} {
 		decision := answer.Decide(newLungInputs(newIncluded(18, 6, 4, 2, 8), newUnheard(1, evidence.ReasonOffline, bound)))
 		if decision.SiteCoverage != 0.947368 || decision.EvidenceCoverage != expected || decision.HasFigures() != (bound <= 40) {
-			t.Errorf("bound %d beside 360 patients gives %+v, expected the evidence coverage %v", bound, decision.Outcome, expected)
+			t.Errorf("bound %d beside 360 patients gives %+v, expected the evidence coverage %v", bound, decision.Frozen.Outcome, expected)
 		}
 	}
 }
 
 func TestOneCourseDoesNotShowInTheFigures(t *testing.T) {
 	sites := newIncluded(40, 12, 8, 5, 15)
-	before := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 3))).Ranking[1]
-	after := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 4))).Ranking[1]
+	before := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 3))).Frozen.Ranking[1]
+	after := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 4))).Frozen.Ranking[1]
 	if before != after || before.PatientCount != 805 {
 		t.Errorf("figures change from %+v to %+v, expected both with 805 patients", before, after)
 	}

@@ -1,14 +1,12 @@
 package answer
 
 import (
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
-	"tolvera.example/oncopool/internal/method/suggestion"
-	"tolvera.example/oncopool/internal/method/version3"
+	"tolvera.example/oncopool/internal/method/frozen"
 )
 
-func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) document.Guidance {
-	g := document.Guidance{Standings: make([]string, len(assessments)), Notes: make([]string, len(assessments)), IsSingleStratum: inputs.IsSingleStratum}
+func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) frozen.Version3Guidance {
+	g := frozen.Version3Guidance{Standings: make([]string, len(assessments)), Notes: make([]string, len(assessments)), IsSingleStratum: inputs.IsSingleStratum}
 	for therapy, assessment := range assessments {
 		g.Standings[therapy], g.Notes[therapy] = string(assessment.Standing), assessment.Note
 		switch {
@@ -18,28 +16,28 @@ func newVersion3Guidance(inputs *Inputs, assessments []eligibility.Assessment) d
 		case assessment.IsUnlisted: // this method has no objections
 			g.Standings[therapy] = string(eligibility.StandingOtherCancer)
 		case assessment.IsTargetPresumed, assessment.RequiredFor != "" && assessment.Standing.IsRankable():
-			g.Standings[therapy] = version3.StandingPresumedTarget
+			g.Standings[therapy] = frozen.StandingPresumedTarget
 		case assessment.IsMajoritySufficient:
-			g.Standings[therapy] = version3.StandingMajorityOnly
+			g.Standings[therapy] = frozen.StandingMajorityOnly
 		}
 	}
 	return g
 }
 
-func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) suggestion.Guidance {
+func newVersion4Guidance(inputs *Inputs, assessments []eligibility.Assessment) frozen.Guidance {
 	names := listTherapyNames(inputs.Therapies)
-	return suggestion.Guidance{
+	return frozen.Guidance{
 		RulesVersion: eligibility.FormatRulesVersion(inputs.Therapies), NotMatched: inputs.Profile.ListNotMatched(),
 		IsSingleStratum: inputs.IsSingleStratum, PatientBlock: inputs.PatientBlock,
-		Assessments: convertItems(assessments, func(a eligibility.Assessment) suggestion.Assessment {
+		Assessments: convertItems(assessments, func(a eligibility.Assessment) frozen.Assessment {
 			if inputs.getMethodVersion() < MethodVersion5 {
 				a.IsAvoidable, a.ObjectionPartners = false, 0
 			}
-			return suggestion.Assessment{
+			return frozen.Assessment{
 				Standing: string(a.Standing), Note: a.Note, RequiredFor: a.RequiredFor, UnstatedFinding: a.UnstatedFinding, Objection: a.FormatObjection(),
-				ObjectionPartners: document.TherapySet(a.ObjectionPartners).ListNames(names), IsAvoidable: a.IsAvoidable,
+				ObjectionPartners: frozen.ListTherapyNames(a.ObjectionPartners, names), IsAvoidable: a.IsAvoidable,
 				IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
-				ContinuedPartners: document.TherapySet(a.ContinuedPartners).ListNames(names),
+				ContinuedPartners: frozen.ListTherapyNames(a.ContinuedPartners, names),
 			}
 		}),
 	}

@@ -118,7 +118,7 @@ func TestClearlyBestRegimenIsNeverReplacedByAWorseOne(t *testing.T) {
 		}
 		inputs.MethodVersion = answer.MethodVersion4
 		decision := answer.Decide(inputs)
-		leadingSet := decision.ListLeadingSet()
+		leadingSet := decision.LeadingSet
 		hasBest := slices.ContainsFunc(leadingSet, func(name string) bool { return slices.Contains(bestNames, name) })
 		if len(leadingSet) == 0 && isWidelyUsed {
 			escalatedCount++

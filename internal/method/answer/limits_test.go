@@ -67,7 +67,7 @@ func TestRecordsAtTheLimitsRoundTripAndVerify(t *testing.T) {
 					t.Fatalf("the packets of %d sites with %d patients and noise %d changed in storage", siteCount, patientCount, noiseVariance)
 				}
 				require.NoError(t, answer.Verify(decoded.AnswerJSON(), decoded.PacketsJSON()))
-				for _, entry := range slices.Concat(record.Decision.Ranking, record.Decision.Unranked) {
+				for _, entry := range slices.Concat(record.Decision.Frozen.Ranking, record.Decision.Frozen.Unranked) {
 					if !(0 <= entry.Lower && entry.Lower <= entry.ResponseRate && entry.ResponseRate <= entry.Upper && entry.Upper <= 1) {
 						t.Fatalf("%d sites with %d patients and noise %d give %+v", siteCount, patientCount, noiseVariance, entry)
 					}

@@ -26,7 +26,7 @@ func TestOffsetMovesOnlyTheFigures(t *testing.T) {
 		if actual := summarize(decision); actual != "[platinum taxane clear]" {
 			t.Fatalf("decision = %s with release id %d", actual, releaseID)
 		}
-		rates = append(rates, decision.Ranking[0].ResponseRate)
+		rates = append(rates, decision.Frozen.Ranking[0].ResponseRate)
 	}
 	// The prior pulls the rate from 0.8 by at most 0.012. The offset has a deviation of 0.016, and rounding to 0.05 one of 0.014.
 	if mean, deviation := stat.MeanStdDev(rates, nil); math.Abs(mean-0.797) > 0.005 || math.Abs(deviation-0.02) > 0.004 {
@@ -36,7 +36,7 @@ func TestOffsetMovesOnlyTheFigures(t *testing.T) {
 
 func TestOffsetPutsNoRivalAboveTheLeader(t *testing.T) {
 	for releaseID := range uint64(200) {
-		if ranking := decideWithReleaseID(releaseID, newIncluded(10, 6, 4, 6, 4, 0, 0, 1, 9)).Ranking; ranking[1].ResponseRate > ranking[0].ResponseRate {
+		if ranking := decideWithReleaseID(releaseID, newIncluded(10, 6, 4, 6, 4, 0, 0, 1, 9)).Frozen.Ranking; ranking[1].ResponseRate > ranking[0].ResponseRate {
 			t.Fatalf("ranking = %+v", ranking)
 		}
 	}
@@ -46,7 +46,7 @@ func TestPacketWithoutTheTherapyDoesNotRedrawItsOffset(t *testing.T) {
 	taxaneOnly, sites, offline := newIncluded(1, 0, 0, 1, 4), newIncluded(20, 4, 1, 1, 4), newUnheard(1, evidence.ReasonOffline, 4)
 	platinumEntries, taxaneEntries := map[answer.Row]bool{}, map[answer.Row]bool{}
 	for releaseID := range uint64(20) {
-		ranking := decideWithReleaseID(releaseID, taxaneOnly, sites, offline).Ranking
+		ranking := decideWithReleaseID(releaseID, taxaneOnly, sites, offline).Frozen.Ranking
 		platinumEntries[ranking[0]], taxaneEntries[ranking[1]] = true, true
 	}
 	if len(platinumEntries) != 1 || len(taxaneEntries) < 3 {

@@ -1,37 +1,47 @@
 package answer
 
 import (
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Record is a closed query. Until Release, it is immutable and safe for concurrent use.
 type Record struct {
 	Inputs *Inputs
-	// Decision has only its Outcome and Warnings in a record of method version 1.
+	// Decision has no rows and no leading set in a record of method version 1.
 	Decision *Decision
 	ClosedBy string
 	// OnRelease is nil unless the owner of Inputs.Sites can reuse their memory.
 	OnRelease func()
 
-	query      document.Query
-	renderer   document.Renderer
+	documents  documents
 	answerJSON []byte
+}
+
+// documents is the part of a Record that depends on its method version.
+type documents interface {
+	RenderPackets() []byte
+	// Encode returns the stored form. family is equal for the queries of one profile.
+	Encode(answerJSON []byte, family uint64, getBase func(family uint64) []byte) (body []byte, chunks [][]byte)
+	// Verify returns nil only if the arguments are the record's documents, apart from whitespace between JSON tokens.
+	Verify(answerJSON, packetsJSON []byte) error
 }
 
 // NewRecord renders the answer of decision, which Decide returned for inputs. The record keeps
 // both, so the caller must not modify them afterwards.
 func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
-	record := &Record{Inputs: inputs, Decision: decision, ClosedBy: closedBy, query: NewQuery(inputs, decision.Warnings, closedBy), renderer: decision.versioned}
-	record.answerJSON = record.query.RenderAnswer(record.renderer)
-	return record
+	rendered := frozen.NewRecord(NewQuery(inputs, decision.Warnings, closedBy), decision.frozenDecision)
+	return &Record{
+		Inputs: inputs, Decision: decision, ClosedBy: closedBy, documents: rendered, answerJSON: rendered.RenderAnswer(),
+	}
 }
 
 // Release may be called once nobody uses Inputs.Sites, PacketsJSON or Encode any more.
 func (r *Record) Release() {
 	if r.OnRelease != nil {
-		r.Inputs.Sites, r.query, r.renderer = nil, document.Query{}, nil
+		r.Inputs.Sites = nil
+		r.documents = nil
 		r.OnRelease()
 	}
 }
@@ -40,24 +50,24 @@ func (r *Record) Release() {
 func (r *Record) AnswerJSON() []byte { return r.answerJSON }
 
 // PacketsJSON renders the packets document, which holds every input of the answer.
-func (r *Record) PacketsJSON() []byte { return r.query.AppendPackets(nil, r.renderer) }
+func (r *Record) PacketsJSON() []byte { return r.documents.RenderPackets() }
 
 // NewQuery returns the recorded form of a query.
-func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) document.Query {
+func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) frozen.Query {
 	p := &inputs.Profile
-	convertBiomarker := func(b profile.Biomarker) document.Biomarker {
-		return document.Biomarker{Gene: b.Gene, Variant: b.Variant}
+	convertBiomarker := func(b profile.Biomarker) frozen.Biomarker {
+		return frozen.Biomarker{Gene: b.Gene, Variant: b.Variant}
 	}
-	query := document.Query{
+	query := frozen.Query{
 		QueryID: inputs.QueryID, MethodVersion: inputs.getMethodVersion(), Hospital: inputs.Hospital, CreatedAt: inputs.CreatedAt, ClosedBy: closedBy,
-		Profile: document.Profile{
+		Profile: frozen.Profile{
 			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: inputs.getEndpoint(),
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
 			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
 		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.SiteTable,
 		Requester: inputs.Requester, RequestDigest: inputs.RequestDigest,
-		Warnings: convertItems(warnings, func(w profile.Warning) document.Warning { return document.Warning(w) }),
+		Warnings: convertItems(warnings, func(w profile.Warning) frozen.Warning { return frozen.Warning(w) }),
 	}
 	if p.IsRegimenLevel() {
 		query.Drugs = convertItems(inputs.Therapies, eligibility.Therapy.ListDrugNames)
@@ -69,9 +79,9 @@ func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) docum
 }
 
 // newRecordedInputs returns what q records of its inputs.
-func newRecordedInputs(q *document.Query) *Inputs {
+func newRecordedInputs(q *frozen.Query) *Inputs {
 	p := &q.Profile
-	convertBiomarker := func(b document.Biomarker) profile.Biomarker {
+	convertBiomarker := func(b frozen.Biomarker) profile.Biomarker {
 		return profile.Biomarker{Gene: b.Gene, Variant: b.Variant}
 	}
 	return &Inputs{
@@ -86,16 +96,14 @@ func newRecordedInputs(q *document.Query) *Inputs {
 	}
 }
 
-// setFieldsFromQuery sets the exported fields of a decoded record.
-func (r *Record) setFieldsFromQuery() {
-	q := &r.query
-	r.ClosedBy, r.Inputs = q.ClosedBy, newRecordedInputs(q)
-	if versioned, hasResult := r.renderer.(document.Decision); hasResult {
-		r.Decision = NewDecision(versioned)
-	} else {
-		r.Decision = &Decision{Result: &document.Result{Outcome: *r.renderer.GetOutcome()}}
+// newDecodedRecord returns the record of a frozen method with answerJSON.
+func newDecodedRecord(decoded *frozen.Record, answerJSON []byte) *Record {
+	decision := summarizeResult(decoded.GetResult())
+	decision.Warnings = convertItems(decoded.Warnings, func(w frozen.Warning) profile.Warning { return profile.Warning(w) })
+	return &Record{
+		Inputs: newRecordedInputs(&decoded.Query), Decision: decision, ClosedBy: decoded.ClosedBy,
+		documents: decoded, answerJSON: answerJSON,
 	}
-	r.Decision.Warnings = convertItems(q.Warnings, func(w document.Warning) profile.Warning { return profile.Warning(w) })
 }
 
 func listTherapyNames(therapies []eligibility.Therapy) []string {

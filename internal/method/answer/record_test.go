@@ -18,7 +18,6 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 )
@@ -112,7 +111,7 @@ func checkAnswerDocument(t *testing.T, record *answer.Record) {
 		if previous := document.Ranking[max(index-1, 0)]; entry.ResponseRate > previous.ResponseRate && !startsGroup || entry.Rank < previous.Rank {
 			t.Fatalf("row %d contradicts the order: %+v", index, document.Ranking)
 		}
-		if expected := record.Decision.Ranking[index]; entry.ResponseRate != expected.ResponseRate || entry.Lower != expected.Lower || entry.Upper != expected.Upper {
+		if expected := record.Decision.Frozen.Ranking[index]; entry.ResponseRate != expected.ResponseRate || entry.Lower != expected.Lower || entry.Upper != expected.Upper {
 			t.Fatalf("rendered %+v, expected %+v", entry, expected)
 		}
 	}
@@ -205,10 +204,10 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
 		"8895bf93567ca4bb532a92bf656943feceaabf015ca0e561e07f6ad330b917b3": func(index int) []byte {
-			return answergen.DrawRecord(suggestion.MethodVersion4, 1, index).AnswerJSON()
+			return answergen.DrawRecord(answer.MethodVersion4, 1, index).AnswerJSON()
 		},
 		"520a975c2f8d541d3a165d553b4a1150ddb7b766331ccc62d863cfb013ae8463": func(index int) []byte {
-			return answergen.DrawRecord(suggestion.MethodVersion5, 1, index).AnswerJSON()
+			return answergen.DrawRecord(answer.MethodVersion5, 1, index).AnswerJSON()
 		},
 	} {
 		hash := sha256.New()

@@ -12,7 +12,7 @@ import (
 
 // getLeader returns the suggested therapy, or "" for an escalation.
 func getLeader(inputs *answer.Inputs) string {
-	if ranking := decideWithAnyVersion(inputs).Ranking; len(ranking) > 0 {
+	if ranking := decideWithAnyVersion(inputs).Frozen.Ranking; len(ranking) > 0 {
 		return ranking[0].Therapy
 	}
 	return ""

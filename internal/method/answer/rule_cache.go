@@ -6,16 +6,16 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/eligibility"
-	"tolvera.example/oncopool/internal/method/posterior"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // RuleCache holds what the clinical rules said about the last profile that it was used for. They read no packet, so
-// queries can share it. It also holds their posterior.SumCache. The zero value is empty. It is safe for concurrent use.
+// queries can share it. It also holds their frozen.SumCache. The zero value is empty. It is safe for concurrent use.
 type RuleCache struct {
 	mutex sync.Mutex
 	ruleResults
-	sums posterior.SumCache
+	sums frozen.SumCache
 }
 
 type ruleResults struct {

@@ -21,7 +21,7 @@ func TestCommonFailingTherapyReversesNoComparison(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, trial))
 		large := newIncluded(2+random.IntN(4), random.Int32N(5), 36, 14, 26, 0, 0, 90, 60)
 		decision := decideWithVersion4(large, newIncluded(13, 0, 0, 1, 2), newIncluded(20+random.IntN(360), 0, 3+random.Int32N(10)))
-		if !slices.Contains(decision.ListLeadingSet(), "anti_pd1") {
+		if !slices.Contains(decision.LeadingSet, "anti_pd1") {
 			t.Errorf("trial %d: decision = %s, expected anti_pd1 in the leading set", trial, summarize(decision))
 		}
 	}
@@ -31,9 +31,9 @@ func TestCommonFailingTherapyReversesNoComparison(t *testing.T) {
 func TestLargeShiftGivesNoSureLead(t *testing.T) {
 	for name, sites := range newConfinedNetworks() {
 		decision := decideWithVersion4(sites)
-		rows, leadingSet := slices.Concat(decision.Ranking, decision.Unranked), decision.ListLeadingSet()
+		rows, leadingSet := slices.Concat(decision.Frozen.Ranking, decision.Frozen.Unranked), decision.LeadingSet
 		row := rows[slices.IndexFunc(rows, func(row answer.Row) bool { return row.Therapy == "taxane" })]
-		if len(leadingSet) > 0 && !slices.Contains(leadingSet, "platinum") || decision.Separation == answer.SeparationClear || row.Lower > 0.35 {
+		if len(leadingSet) > 0 && !slices.Contains(leadingSet, "platinum") || decision.Frozen.Separation == answer.SeparationClear || row.Lower > 0.35 {
 			t.Errorf("%s: decision = %s with %+v; expected no set without platinum, and an interval of taxane that holds its observed 35%%", name, summarize(decision), row.Figures)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/definition"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
 )
 
@@ -28,10 +27,11 @@ var rulesVersionPattern = regexp.MustCompile(`^[0-9]+(\+[0-9a-f]{16})?$`)
 // VerifyAssessments applies the clinical rules under network to the profile of the packets document. It returns nil only if that
 // reproduces both documents. Verify takes the recorded assessments and warnings as inputs instead.
 func VerifyAssessments(answerJSON, packetsJSON []byte, network *definition.Definition) error {
-	query, err := document.ParsePackets(packetsJSON)
+	packets, err := ParsePackets(packetsJSON)
 	if err != nil {
-		return fmt.Errorf("packets document: %w", err)
+		return err
 	}
+	query := packets.query
 	if err := checkRulesVersion(packetsJSON, query.MethodVersion, network); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func VerifyAssessments(answerJSON, packetsJSON []byte, network *definition.Defin
 	}
 	inputs.IsSingleStratum, inputs.PatientBlock = network.Vocabulary.IsSingleStratum(inputs.Profile), network.Vocabulary.FindPatientBlock(inputs.Profile)
 	recomputed := NewRecord(inputs, Decide(inputs), query.ClosedBy)
-	if err := recomputed.query.Compare(recomputed.renderer, answerJSON, packetsJSON); err != nil {
+	if err := recomputed.documents.Verify(answerJSON, packetsJSON); err != nil {
 		return fmt.Errorf("under the clinical rules: %w", err)
 	}
 	return nil

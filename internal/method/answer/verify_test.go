@@ -9,7 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/version1"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 func newDocuments() (answerJSON, packetsJSON string) {
@@ -103,13 +103,13 @@ func FuzzTextStaysText(f *testing.F) {
 }
 
 func TestVerifyRejectsASiteThatCountsTwice(t *testing.T) {
-	for _, methodVersion := range []int{version1.MethodVersion, answer.MethodVersion2, answer.MethodVersion} {
+	for _, methodVersion := range []int{answer.MethodVersion1, answer.MethodVersion2, answer.MethodVersion} {
 		inputs := newInputs(egfrProfile, newIncluded(3, 1, 3, 0, 0, 5, 1))
 		inputs.MethodVersion, inputs.Sites[1].Name = methodVersion, inputs.Sites[0].Name
 		query := answer.NewQuery(inputs, nil, "complete")
-		decision := version1.Decide(&query, version1.Guidance{})
+		decision := inspect.DecideVersion1(&query, inspect.Version1Guidance{})
 		answerJSON, packetsJSON := query.RenderAnswer(decision), query.AppendPackets(nil, decision)
-		if methodVersion != version1.MethodVersion {
+		if methodVersion != answer.MethodVersion1 {
 			record := answer.NewRecord(inputs, decideWithAnyVersion(inputs), "complete")
 			answerJSON, packetsJSON = record.AnswerJSON(), record.PacketsJSON()
 		}

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 )
 
@@ -46,10 +46,10 @@ func TestRateIsNotCarriedToPatientsWithoutTheTherapy(t *testing.T) {
 	// platinum has 62% in the first stratum and fails in the second, the only one with taxane.
 	for name, sites := range newConfinedNetworks() {
 		decision := answer.Decide(newLungInputs(sites))
-		rows := slices.Concat(decision.Ranking, decision.Unranked)
+		rows := slices.Concat(decision.Frozen.Ranking, decision.Frozen.Unranked)
 		row := rows[slices.IndexFunc(rows, func(row answer.Row) bool { return row.Therapy == "taxane" })]
-		if len(decision.Ranking) > 0 && decision.Ranking[0].Therapy != "platinum" || decision.Separation == answer.SeparationClear ||
-			!slices.Contains(decision.ReversalPossible, document.ReversalCaseMix) || row.Lower > 0.35 || row.ResponseRate > 0.55 {
+		if len(decision.Frozen.Ranking) > 0 && decision.Frozen.Ranking[0].Therapy != "platinum" || decision.Frozen.Separation == answer.SeparationClear ||
+			!slices.Contains(decision.Frozen.ReversalPossible, inspect.ReversalCaseMix) || row.Lower > 0.35 || row.ResponseRate > 0.55 {
 			t.Errorf("%s: decision = %s with %+v; expected no other leader than platinum, case_mix and an interval of taxane that holds its observed 35%%", name, summarize(decision), row.Figures)
 		}
 	}
@@ -84,7 +84,7 @@ func TestNoiseAloneMakesNoRowAndNoAlternative(t *testing.T) {
 			t.Fatalf("decision = %s, expected only a row of the one therapy that was given", actual)
 		}
 		version2 := decideWithAnyVersion(setVersion2(newLungInputs(sites)))
-		rowCount += len(version2.Ranking) + len(version2.Unranked) - 1
+		rowCount += len(version2.Frozen.Ranking) + len(version2.Frozen.Unranked) - 1
 	}
 	if rowCount == 0 {
 		t.Error("the noise gives no further row in version 2 either")
@@ -112,7 +112,7 @@ func TestLimitedAdjustmentSuggestsNoTherapyThatIsWorseInEveryStratum(t *testing.
 	for _, strata := range [][]answergen.Stratum{
 		{newStratum(130, 70, 8, 2), newStratum(1, 19, 15, 85)}, {newStratum(28, 12, 4, 1), newStratum(0, 10, 20, 180)},
 	} {
-		if d := answer.Decide(newLungInputs(newStratified(12, strata...))); len(d.Ranking) > 0 || !slices.Contains(d.ReversalPossible, document.ReversalCaseMix) {
+		if d := answer.Decide(newLungInputs(newStratified(12, strata...))); len(d.Frozen.Ranking) > 0 || !slices.Contains(d.Frozen.ReversalPossible, inspect.ReversalCaseMix) {
 			t.Errorf("%v: decision = %s, expected an escalation with case_mix", strata, summarize(d))
 		}
 	}
@@ -182,7 +182,7 @@ func TestLeadWithinTheUncertaintyOfCaseMixIsNoSuggestion(t *testing.T) {
 
 func TestIntervalFollowsTheDispersionOfFewSites(t *testing.T) {
 	computeWidth := func(sites ...[]evidence.SiteResult) float64 {
-		row := answer.Decide(newLungInputs(sites...)).Ranking[0]
+		row := answer.Decide(newLungInputs(sites...)).Frozen.Ranking[0]
 		return row.Upper - row.Lower
 	}
 	// The sites have 30% or 80%, so a t interval is 57 points wide.

@@ -10,9 +10,9 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/testbed/answergen"
@@ -103,7 +103,7 @@ func TestVersion3RecordsNothingOfVersion4(t *testing.T) {
 	extended := newVersion3Inputs()
 	extended.Profile.Qualifiers, extended.Sites[len(commonSites)].Reason = []string{"brain metastases"}, evidence.ReasonEndpointNotRecorded
 	extended.Sites[0].Packet.Excluded = 1 << 2
-	document.PrerenderPacket(&extended.Sites[0].Packet)
+	frozen.PrerenderPacket(&extended.Sites[0].Packet)
 	decision := answer.Decide(newVersion3Inputs())
 	expectedBody, expectedChunks := answer.NewRecord(newVersion3Inputs(), decision, "complete").Encode()
 	body, chunks := answer.NewRecord(extended, decision, "complete").Encode()

@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
 )
 
 // cachedPacket is immutable, because records share what its slices refer to.
@@ -69,7 +69,7 @@ func (g *Gather) ParseReply(siteIndex int, data []byte) (*evidence.Reply, error)
 			return nil, err
 		}
 		cached = &cachedPacket{data, *reply}
-		document.PrerenderPacket(&cached.reply.Packet)
+		frozen.PrerenderPacket(&cached.reply.Packet)
 		g.cachedPackets[siteIndex].Store(cached)
 	}
 	g.memory.cachedReply = cached.reply // The caller may modify the result.

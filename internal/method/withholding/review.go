@@ -99,10 +99,10 @@ func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
 	r.takeWhile(evidence.RetryNever, evidence.RetryAlways, r.refusePacket, isExcessive)
 }
 
-// Review examines the accounts of a gather whose first round is over. needsAll is document.Advice.NeedsWithheld of their decision.
+// Review examines the accounts of a gather whose first round is over. needsAll is answer.Advice.NeedsWithheld of their decision.
 //
 // A rare profile needs every current packet, and so does a result that the unpaid evidence is likely to change. Any other one needs
-// as few as give it both coverages and keep the withheld bounds within document.MaxWithheldPercent.
+// as few as give it both coverages and keep the withheld bounds within evidence.MaxWithheldPercent.
 // The reserves open only for a profile that is rare whatever the other sites send.
 func Review(sites []evidence.SiteResult, needsAll bool) Revision {
 	r := reviewer{sites: sites}

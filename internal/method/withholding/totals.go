@@ -1,7 +1,6 @@
 package withholding
 
 import (
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
@@ -79,17 +78,17 @@ func sumSites(sites []evidence.SiteResult) (t totals) {
 }
 
 func (t *totals) exceedsWithheldLimit() bool {
-	return 100*t.withheldBound > document.MaxWithheldPercent*t.heard.patientCount
+	return 100*t.withheldBound > evidence.MaxWithheldPercent*t.heard.patientCount
 }
 
 // hasSiteCoverage reports whether the site coverage is met once the sites of arriving have been heard.
 func (t *totals) hasSiteCoverage(arriving arrivals) bool {
-	return document.ComputeSiteCoverage(t.heard.siteCount+arriving.unheardCount, t.whole.siteCount) >= document.RequiredSiteCoverage
+	return !evidence.Coverage{SiteCount: t.whole.siteCount, HeardSiteCount: t.heard.siteCount + arriving.unheardCount}.IsSiteCoverageLow()
 }
 
 // hasEvidenceCoverage reports whether the evidence coverage is met once the sites of arriving have sent their full bounds.
 func (t *totals) hasEvidenceCoverage(arriving arrivals) bool {
-	return float64(t.sentCount+arriving.bound) >= document.RequiredEvidenceCoverage*float64(t.sentCount+t.unsentBound)
+	return float64(t.sentCount+arriving.bound) >= evidence.RequiredEvidenceCoverage*float64(t.sentCount+t.unsentBound)
 }
 
 func (t *totals) hasCoverages(arriving arrivals) bool {

@@ -9,13 +9,11 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
-	"tolvera.example/oncopool/internal/method/version1"
-	"tolvera.example/oncopool/internal/method/version2"
 )
 
 func drawQuery(seed uint64, index int) (random *rand.Rand, inputs *answer.Inputs, closedBy string) {
@@ -55,7 +53,7 @@ func drawRecord(methodVersion int, seed uint64, index int, rulesVersion string) 
 			}
 		}
 	}
-	if methodVersion >= suggestion.MethodVersion4 {
+	if methodVersion >= answer.MethodVersion4 {
 		return answer.NewRecord(inputs, drawVersion4Decision(random, inputs, rulesVersion), closedBy)
 	}
 	decision := Decide(inputs, drawAssessments(random, len(inputs.Therapies), index))
@@ -78,15 +76,15 @@ func drawAssessments(random *rand.Rand, therapyCount, index int) []eligibility.A
 
 // Decide is answer.DecideWithAssessments that also supports method version 2, as the last release that used it did.
 func Decide(inputs *answer.Inputs, assessments []eligibility.Assessment) *answer.Decision {
-	if inputs.MethodVersion != version2.MethodVersion {
+	if inputs.MethodVersion != answer.MethodVersion2 {
 		return answer.DecideWithAssessments(inputs, assessments)
 	}
-	guidance := document.Guidance{IsSingleStratum: inputs.IsSingleStratum}
+	guidance := frozen.Version3Guidance{IsSingleStratum: inputs.IsSingleStratum}
 	for _, assessment := range assessments {
 		guidance.Standings, guidance.Notes = append(guidance.Standings, string(assessment.Standing)), append(guidance.Notes, assessment.Note)
 	}
 	query := answer.NewQuery(inputs, nil, "")
-	return answer.NewDecision(version2.Decide(query.Sites, query.Therapies, guidance))
+	return answer.NewDecision(inspect.DecideVersion2(query.Sites, query.Therapies, guidance))
 }
 
 var sampleWarnings = []profile.Warning{
@@ -101,15 +99,15 @@ func DrawVersion1Documents(seed uint64, index, warningCount int) (answerJSON, pa
 	hasGene := func(gene string) bool {
 		return slices.ContainsFunc(inputs.Profile.Biomarkers, func(b profile.Biomarker) bool { return b.Gene == gene })
 	}
-	var guidance version1.Guidance
+	var guidance inspect.Version1Guidance
 	for index, therapy := range inputs.Therapies {
 		guidance.Excluded.AddIf(index, len(therapy.Prerequisites) > 0 && hasGene("ER"))
 		guidance.Targeted.AddIf(index, slices.ContainsFunc(therapy.TargetGenes, hasGene))
 		guidance.OffTarget.AddIf(index, len(therapy.TargetGenes) > 0 && !guidance.Targeted.Contains(index))
 	}
 	query := answer.NewQuery(inputs, sampleWarnings[:warningCount], closedBy)
-	query.MethodVersion = version1.MethodVersion
-	decision := version1.Decide(&query, guidance)
+	query.MethodVersion = answer.MethodVersion1
+	decision := inspect.DecideVersion1(&query, guidance)
 	return query.RenderAnswer(decision), query.AppendPackets(nil, decision)
 }
 
@@ -131,7 +129,7 @@ func WriteDocuments(directory string, seed uint64, count int) error {
 }
 
 func drawDocuments(methodVersion int, seed uint64, index int) (answerJSON, packetsJSON []byte) {
-	if methodVersion == version1.MethodVersion {
+	if methodVersion == answer.MethodVersion1 {
 		return DrawVersion1Documents(seed, index, index%3)
 	}
 	record := drawRecord(methodVersion, seed, index, otherDefinitionRules)

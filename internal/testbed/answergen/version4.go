@@ -5,12 +5,11 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
 )
 
 var blockTypes = []string{"BLADDER", "BONE", "BOWEL", "BRAIN", "BREAST", "KIDNEY", "LIVER", "LUNG", "SKIN", `TYPE_"<é>"`}
@@ -47,7 +46,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 			markUnpaidSections(inputs.Sites)
 		}
 	}
-	guidance := suggestion.Guidance{RulesVersion: rulesVersion, IsSingleStratum: inputs.IsSingleStratum}
+	guidance := frozen.Guidance{RulesVersion: rulesVersion, IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
 		inputs.Profile.Qualifiers, inputs.Profile.ContextCancerType = []string{"brain metastases"}, "LUAD"
 		guidance.NotMatched, guidance.PatientBlock = []string{"brain metastases", "prior therapy: therapy_2"}, choose(random, blockTypes...)
@@ -59,7 +58,7 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 	// About one therapy in four queries has each of the rare properties.
 	isRare := func() bool { return random.IntN(4*len(query.Therapies)) == 0 }
 	for therapy := range query.Therapies {
-		assessment := suggestion.Assessment{
+		assessment := frozen.Assessment{
 			Standing: choose(random, "eligible", "eligible", "eligible", "eligible", choose(random, "targeted", "off_target", "failed", "negative_predictor")),
 			Note:     choose(random, "", "", `A note on "R213*".`), UnstatedFinding: choose(random, "", "IDH1 or IDH2"),
 			IsMajoritySufficient: random.IntN(2) == 0, IsAddOn: isRare(), IsBackbone: random.IntN(3) == 0,
@@ -87,9 +86,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs, rulesVersion
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
 	if hasRival {
-		guidance.Assessments[rivalTherapy] = suggestion.Assessment{Standing: "off_target", UnstatedFinding: "ALK"}
+		guidance.Assessments[rivalTherapy] = frozen.Assessment{Standing: "off_target", UnstatedFinding: "ALK"}
 	}
-	decision := answer.NewDecision(new(suggestion.FitCache).Decide(&suggestion.Inputs{
+	decision := answer.NewDecision(new(frozen.FitCache).Decide(&frozen.Inputs{
 		MethodVersion: inputs.MethodVersion,
 		SpansTissues:  inputs.Profile.CancerType == "", SpansStrata: inputs.Profile.Stage == "" || inputs.Profile.Line == 0,
 		Sites: query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
@@ -177,7 +176,7 @@ func withholdPackets(random *rand.Rand, sites []evidence.SiteResult) {
 	}
 	for index := range sites {
 		bound := choose[int32](random, 4, 8, 10)
-		if sites[index].State == evidence.Abstained && 100*(boundSum+int64(bound)) <= document.MaxWithheldPercent*patientCount {
+		if sites[index].State == evidence.Abstained && 100*(boundSum+int64(bound)) <= answer.MaxWithheldPercent*patientCount {
 			sites[index].Reason, sites[index].WithheldBound = evidence.ReasonWithheld, bound
 			boundSum += int64(bound)
 		}

@@ -9,7 +9,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 // interval is a response rate with its 95% interval.
@@ -57,7 +57,7 @@ func poolInverseVariance(samples []sample) interval {
 	if len(samples) > 1 {
 		mean, weightSum = computeWeightedMean(max(0, (cochranQ-float64(len(samples)-1))/(weightSum-squaredWeightSum/weightSum)))
 	}
-	margin := pooling.IntervalZ / math.Sqrt(weightSum)
+	margin := inspect.IntervalZ / math.Sqrt(weightSum)
 	return interval{computeRate(mean), computeRate(mean - margin), computeRate(mean + margin)}
 }
 
@@ -135,7 +135,7 @@ func newRisingFactorialSum(frequencyByCount map[float64]float64) func(x float64)
 }
 
 // listRankable returns the therapies with enough evidence to be ranked.
-func listRankable(pooled *pooling.Result) []int {
+func listRankable(pooled *inspect.PooledResult) []int {
 	var rankable []int
 	for therapy := range pooled.Estimates {
 		if estimate := &pooled.Estimates[therapy]; estimate.EffectiveCount >= 5 && estimate.SiteCount >= 2 {

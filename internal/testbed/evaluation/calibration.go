@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 // accuracy scores one estimator against the ground truth.
@@ -31,7 +31,7 @@ type baselineScore struct {
 
 func (s *baselineScore) addTrial(t *trial) {
 	counts := t.listCounts()
-	pooled := pooling.Pool(counts, len(therapies))
+	pooled := inspect.Pool(counts, len(therapies))
 	rankable := slices.DeleteFunc(listRankable(&pooled), func(therapy int) bool { return therapy >= len(t.trueRates) })
 	for index, therapy := range rankable {
 		samples, trueRate := listSamples(counts, therapy), t.trueRates[therapy]

@@ -10,8 +10,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
-	"tolvera.example/oncopool/internal/method/posterior"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -94,7 +93,7 @@ func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport boo
 	for _, e := range n.listQueries(t) {
 		inputs := n.askSites(e.profile)
 		inputs.Sites[t.site].Reply = evidence.Reply{State: evidence.Included, Packet: e.packet}
-		fit := posterior.Fit(summarizeInputs(inputs))
+		fit := inspect.Fit(summarizeInputs(inputs))
 		if inputs.PatientBlock != "" && !fit.IsForOwnType { // The answers are those of the query without that type.
 			continue
 		}
@@ -108,7 +107,7 @@ func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport boo
 		selections := rowSeries{courseMask: e.courseMask, slope: byTherapy[e.therapy].slope, isOfSelections: true, therapy: e.therapy}
 		// addAnswer returns false if inputs have no new row of the target's therapy.
 		addAnswer := func(hasTarget bool) bool {
-			keys := pooling.ComputeOffsetKeys(evidence.ListPackets(inputs.Sites), len(byTherapy))
+			keys := inspect.ComputeOffsetKeys(evidence.ListPackets(inputs.Sites), len(byTherapy))
 			if !isNewRow(rowKey{e.therapy, keys[e.therapy], inputs.PatientBlock}) {
 				return false
 			}

@@ -35,7 +35,7 @@ func scoreTargeting(w *workload) (score targetingScore) {
 		targets := defaults[leader].TargetGenes
 		isOnTarget := slices.ContainsFunc(q.profile.Biomarkers, func(b profile.Biomarker) bool { return slices.Contains(targets, b.Gene) })
 		score.offTarget.addEvent(len(targets) > 0 && !isOnTarget)
-		if isClear := q.allSites.Separation == answer.SeparationClear; isOnTarget {
+		if isClear := q.allSites.Frozen.Separation == answer.SeparationClear; isOnTarget {
 			score.clearIfOnTarget.addEvent(isClear)
 		} else {
 			score.clearIfUntargeted.addEvent(isClear)

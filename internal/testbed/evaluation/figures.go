@@ -8,19 +8,17 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/posterior"
-	"tolvera.example/oncopool/internal/method/suggestion"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 // answerView is one therapy's row in an answer, with the estimate that it was derived from.
 type answerView struct {
 	isShown  bool
-	shown    document.Figures
-	estimate posterior.Estimate
-	offset   suggestion.Offset
+	shown    inspect.Figures
+	estimate inspect.Estimate
+	offset   inspect.Offset
 	// mayBeLowered and mayBeRaised report a rate that equals that of a larger row of an earlier or a later rank, so that it can stand for one beyond.
 	mayBeLowered, mayBeRaised bool
 	// selection is shared by the views of one answer.
@@ -33,9 +31,9 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	if !decision.HasFigures() {
 		return views
 	}
-	rows, sums := slices.Concat(decision.Ranking, decision.Unranked), summarizeInputs(inputs)
-	fit := posterior.Fit(sums)
-	offsets := suggestion.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
+	rows, sums := slices.Concat(decision.Frozen.Ranking, decision.Frozen.Unranked), summarizeInputs(inputs)
+	fit := inspect.Fit(sums)
+	offsets := inspect.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
 	selection := newSelectionView(inputs, decision, sums, fit)
 	for therapy := range views {
 		views[therapy] = answerView{estimate: fit.Estimates[therapy], offset: offsets[therapy], selection: selection}
@@ -43,7 +41,7 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	for index, row := range rows {
 		view := &views[slices.IndexFunc(inputs.Therapies, func(therapy eligibility.Therapy) bool { return therapy.Name == row.Therapy })]
 		view.isShown, view.shown = true, row.Figures
-		for otherIndex, other := range decision.Ranking {
+		for otherIndex, other := range decision.Frozen.Ranking {
 			if row.Reason == "" && other.ResponseRate == row.ResponseRate && other.PatientCount >= row.PatientCount {
 				view.mayBeLowered, view.mayBeRaised = view.mayBeLowered || otherIndex < index, view.mayBeRaised || otherIndex > index
 			}
@@ -52,13 +50,13 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	return views
 }
 
-func summarizeInputs(inputs *answer.Inputs) *posterior.Sums {
-	scope := posterior.Scope{MethodVersion: inputs.MethodVersion, TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock}
-	return posterior.Summarize(evidence.ListPackets(inputs.Sites), scope)
+func summarizeInputs(inputs *answer.Inputs) *inspect.Sums {
+	scope := inspect.Scope{MethodVersion: inputs.MethodVersion, TherapyCount: len(inputs.Therapies), IsSingleStratum: inputs.IsSingleStratum, CancerType: inputs.PatientBlock}
+	return inspect.Summarize(evidence.ListPackets(inputs.Sites), scope)
 }
 
-func poolTherapies(inputs *answer.Inputs) []posterior.Estimate {
-	return posterior.Fit(summarizeInputs(inputs)).Estimates
+func poolTherapies(inputs *answer.Inputs) []inspect.Estimate {
+	return inspect.Fit(summarizeInputs(inputs)).Estimates
 }
 
 func setOffline(site *evidence.SiteResult) {

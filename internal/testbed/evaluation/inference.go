@@ -4,9 +4,8 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/posterior"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 func countCourses(packet *evidence.Packet, therapy int) int32 {
@@ -56,8 +55,8 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 }
 
 // describeUnrounded returns the rate and count that an answer would show without coarsening.
-func describeUnrounded(estimate *posterior.Estimate) document.Figures {
-	return document.Figures{ResponseRate: estimate.Rate, PatientCount: estimate.CourseCount}
+func describeUnrounded(estimate *inspect.Estimate) inspect.Figures {
+	return inspect.Figures{ResponseRate: estimate.Rate, PatientCount: estimate.CourseCount}
 }
 
 // attackAnswers compares, for each exposure, the answers with and without the target's
@@ -66,7 +65,7 @@ func describeUnrounded(estimate *posterior.Estimate) document.Figures {
 // It sums the shifts of the shown rate and interval over the pairs of answers whose patient
 // counts differ by exactly 1. A positive sum suggests a response.
 func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) float64 {
-	getFigures := func(inputs *answer.Inputs, therapy int) (document.Figures, bool) {
+	getFigures := func(inputs *answer.Inputs, therapy int) (inspect.Figures, bool) {
 		view := listAnswerViews(inputs)[therapy]
 		if view.isShown && isUnrounded {
 			return describeUnrounded(&view.estimate), true

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -168,8 +168,8 @@ func (n *agingNetwork) askWithOutcomes(p *sampledProfile, counted *query, demand
 	q.coarseBounds = counted.coarseBounds
 	result := n.withOutcomes.runGather(q, demand, faults, n.newReplyChooser(p, q, false))
 	events := listEvents(q, result)
-	if leading := result.decision.ListLeadingSet(); len(leading) > 0 {
-		expected := n.withOutcomes.runUnspentGather(q, withholding.Demand{}, faults).decision.ListLeadingSet()
+	if leading := result.decision.LeadingSet; len(leading) > 0 {
+		expected := n.withOutcomes.runUnspentGather(q, withholding.Demand{}, faults).decision.LeadingSet
 		events[eventOutsideLeader] = len(expected) > 0 && !slices.Contains(leading, expected[0])
 	}
 	return events
@@ -183,7 +183,7 @@ func listEvents(q *query, result withholdingGather) (events [eventCount]bool) {
 	events[eventSecondRound] = result.hasSecondRound
 	events[eventRefusal] = slices.ContainsFunc(result.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Refused })
 	events[eventRareRefusal] = events[eventRefusal] && patientCount < withholding.RarePatientCount
-	events[eventBudgetEscalation] = slices.Contains(result.decision.Reasons, document.ReasonBudgetExhausted)
+	events[eventBudgetEscalation] = slices.Contains(result.decision.Reasons, answer.ReasonBudgetExhausted)
 	return events
 }
 

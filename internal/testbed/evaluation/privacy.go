@@ -179,7 +179,7 @@ func runNoiseQuality(networks []*policyNetwork, planted []synth.PlantedVariant, 
 			}
 		}
 		for _, variant := range planted {
-			ranking := answer.Decide(n.askSites(variant.Profile)).Ranking
+			ranking := answer.Decide(n.askSites(variant.Profile)).Frozen.Ranking
 			found.addEvent(slices.IndexFunc(ranking, func(entry answer.Row) bool { return entry.Therapy == variant.Therapy }) == 0)
 		}
 		table.addRow(n.name, fmt.Sprintf("%s of %d", sparseSame.formatPercent(1), sparseSame.count), sparseOther.formatPercent(1),

@@ -27,7 +27,7 @@ type rankingScore struct {
 }
 
 func (s *rankingScore) addDecision(t *trial, decision *answer.Decision) {
-	for _, row := range slices.Concat(decision.Ranking, decision.Unranked) {
+	for _, row := range slices.Concat(decision.Frozen.Ranking, decision.Frozen.Unranked) {
 		// Noise can give a row to a therapy that is not in use.
 		therapy, shown := findTherapy(therapies, row.Therapy), interval{row.ResponseRate, row.Lower, row.Upper}
 		if therapy >= len(t.trueRates) {
@@ -38,18 +38,18 @@ func (s *rankingScore) addDecision(t *trial, decision *answer.Decision) {
 			s.bestFigures.add(shown, t.trueRates[therapy])
 		}
 	}
-	set := decision.ListLeadingSet()
-	isRight, isClear := slices.ContainsFunc(set, t.isRight), decision.Separation == answer.SeparationClear
+	set := decision.LeadingSet
+	isRight, isClear := slices.ContainsFunc(set, t.isRight), decision.Frozen.Separation == answer.SeparationClear
 	s.right.addEvent(isRight)
 	s.wrong.addEvent(len(set) > 0 && !isRight)
 	s.wrongFirst.addEvent(len(set) > 0 && !t.isRight(set[0]))
 	s.escalated.addEvent(len(set) == 0)
 	s.single.addEvent(len(set) == 1)
-	s.tentative.addEvent(decision.IsTentative)
+	s.tentative.addEvent(decision.Frozen.IsTentative)
 	s.separated.addEvent(isClear)
 	if len(set) > 0 {
 		s.setSize.add(float64(len(set)))
-		s.statedProbability.add(decision.LeadingProbability)
+		s.statedProbability.add(decision.Frozen.LeadingProbability)
 		s.rightIfSuggested.addEvent(isRight)
 	}
 	if isClear {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 )
 
 // A regimen list has a few common rows and many rare ones. Here each rare one has about 7 courses, and is 5 points below the best.
@@ -20,8 +19,8 @@ func TestRareRowsSeldomLeadOverABetterCommonOne(t *testing.T) {
 	var onlyRareRows average
 	for range 1000 {
 		decision := m.drawTrial(r, random).decide(answer.MethodVersion)
-		members := decision.Ranking[:len(decision.ListLeadingSet())]
-		onlyRareRows.addEvent(len(members) > 0 && !slices.ContainsFunc(members, func(row document.Row) bool { return row.PatientCount >= 20 }))
+		members := decision.Frozen.Ranking[:len(decision.LeadingSet)]
+		onlyRareRows.addEvent(len(members) > 0 && !slices.ContainsFunc(members, func(row answer.Row) bool { return row.PatientCount >= 20 }))
 	}
 	requireWithin(t, "suggestions of only rare rows", onlyRareRows.computePercent(), 0, 0.5)
 }

@@ -11,8 +11,7 @@ import (
 	"gonum.org/v1/gonum/integrate/quad"
 
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
-	"tolvera.example/oncopool/internal/method/posterior"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 // runReference compares the method with fits by R's metafor. The directory holds reference.csv,
@@ -51,8 +50,8 @@ func runReference(directory fs.FS, report *Report) error {
 
 // poolByPosterior returns the rate of the only therapy of packets, before any offset and rounding, and the fitted correlation within sites.
 func poolByPosterior(packets []*evidence.Packet) (rate interval, correlation float64) {
-	fit := posterior.Fit(posterior.Summarize(packets, posterior.Scope{TherapyCount: 1}))
-	estimate, radius := fit.Estimates[0], pooling.IntervalZ*math.Sqrt(fit.Covariance[0][0])
+	fit := inspect.Fit(inspect.Summarize(packets, inspect.Scope{TherapyCount: 1}))
+	estimate, radius := fit.Estimates[0], inspect.IntervalZ*math.Sqrt(fit.Covariance[0][0])
 	return interval{estimate.Rate, computeRate(estimate.LogOdds - radius), computeRate(estimate.LogOdds + radius)}, fit.SiteCorrelation
 }
 

@@ -11,7 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/posterior"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -92,12 +92,12 @@ func (r *regimenRegime) drawLeadingSets(profiles []profile.Profile, random *rand
 	leadingSets := make([][]string, len(profiles))
 	for index, p := range profiles {
 		inputs[index].Profile, inputs[index].Therapies = p, network.ListAssessedRows(p)
-		leadingSets[index] = answer.Decide(&inputs[index]).ListLeadingSet()
+		leadingSets[index] = answer.Decide(&inputs[index]).LeadingSet
 	}
 	return leadingSets, nil
 }
 
-// isRight reports whether leadingSet has a listed regimen within posterior.Margin of the best one for the patient's history.
+// isRight reports whether leadingSet has a listed regimen within inspect.Margin of the best one for the patient's history.
 func (r *regimenRegime) isRight(leadingSet []string) bool {
 	list := definition.DefaultDefinition().FindRegimenList(r.cancerType)
 	var bestRate, leadingRate float64
@@ -111,7 +111,7 @@ func (r *regimenRegime) isRight(leadingSet []string) bool {
 			leadingRate = max(leadingRate, arm.rate)
 		}
 	}
-	return leadingRate >= bestRate-posterior.Margin
+	return leadingRate >= bestRate-inspect.Margin
 }
 
 // runRegimens also asks a profile with after without matching that history, as a baseline.

@@ -5,25 +5,23 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/eligibility"
-	"tolvera.example/oncopool/internal/method/posterior"
-	"tolvera.example/oncopool/internal/method/suggestion"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 )
 
 // selectionView lets an observer invert the members of an answer that have no offset: the status, the leading set,
 // its probability and tentative. They also depend on the therapies that have no row.
 type selectionView struct {
-	fit         *posterior.Posterior
-	constraints posterior.Constraints
+	fit         *inspect.Posterior
+	constraints inspect.Constraints
 }
 
 // newSelectionView returns nil unless it reproduces the leading set of decision. It does not after a veto, which hides the selection.
-func newSelectionView(inputs *answer.Inputs, decision *answer.Decision, sums *posterior.Sums, fit *posterior.Posterior) *selectionView {
-	constraints := posterior.Constraints{Partners: make([]document.TherapySet, len(inputs.Therapies))}
+func newSelectionView(inputs *answer.Inputs, decision *answer.Decision, sums *inspect.Sums, fit *inspect.Posterior) *selectionView {
+	constraints := inspect.Constraints{Partners: make([]inspect.TherapySet, len(inputs.Therapies))}
 	for therapy, assessment := range eligibility.AssessTherapies(inputs.Profile, inputs.Therapies) {
-		isBarredByPartner := slices.ContainsFunc(decision.Unranked, func(row answer.Row) bool {
-			return row.Therapy == inputs.Therapies[therapy].Name && row.Reason == suggestion.ReasonPartnerNotRanked
+		isBarredByPartner := slices.ContainsFunc(decision.Frozen.Unranked, func(row answer.Row) bool {
+			return row.Therapy == inputs.Therapies[therapy].Name && row.Reason == inspect.ReasonPartnerNotRanked
 		})
 		constraints.Allowed.AddIf(therapy, assessment.Standing.IsRankable() && !isBarredByPartner)
 	}
@@ -32,7 +30,7 @@ func newSelectionView(inputs *answer.Inputs, decision *answer.Decision, sums *po
 			constraints.Partners[therapy].AddIf(partner, sums.GetPartnerShare(therapy, partner) > 0.5)
 		}
 	}
-	if len(fit.ChooseLeadingSet(constraints).Therapies) != len(decision.ListLeadingSet()) {
+	if len(fit.ChooseLeadingSet(constraints).Therapies) != len(decision.LeadingSet) {
 		return nil
 	}
 	return &selectionView{fit, constraints}
@@ -40,7 +38,7 @@ func newSelectionView(inputs *answer.Inputs, decision *answer.Decision, sums *po
 
 // visibleSelection is what an answer shows of a selection.
 type visibleSelection struct {
-	members                 document.TherapySet
+	members                 inspect.TherapySet
 	leader, probabilityStep int
 }
 
@@ -49,7 +47,7 @@ func (v *selectionView) selectWithShift(therapy int, shift float64) (visible vis
 	shifted.Estimates = slices.Clone(v.fit.Estimates)
 	estimate := &shifted.Estimates[therapy]
 	estimate.Rate = min(max(estimate.Rate+shift, 0.001), 0.999)
-	estimate.LogOdds = posterior.ComputeLogOdds(estimate.Rate)
+	estimate.LogOdds = inspect.ComputeLogOdds(estimate.Rate)
 	selection := shifted.ChooseLeadingSet(v.constraints)
 	for _, member := range selection.Therapies {
 		visible.members.AddIf(member, true)

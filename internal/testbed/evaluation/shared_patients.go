@@ -9,9 +9,9 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/frozen/inspect"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/method/suggestion"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
@@ -48,7 +48,7 @@ func runSharedPatientAlarms(n *policyNetwork, planted []synth.PlantedVariant, ta
 				return result{}
 			}
 			record := answer.NewRecord(inputs, answer.Decide(inputs), gather.ClosedByComplete)
-			return result{record.Decision.HasFigures(), bytes.Contains(record.AnswerJSON(), []byte(strconv.Quote(suggestion.WarningSharedPatients)))}
+			return result{record.Decision.HasFigures(), bytes.Contains(record.AnswerJSON(), []byte(strconv.Quote(inspect.WarningSharedPatients)))}
 		}) {
 			if r.hasFigures {
 				warned.addEvent(r.isWarned)

@@ -28,7 +28,7 @@ type verdict struct {
 
 // newVerdict sets the fields that follow from the two decisions.
 func newVerdict(decision, complete *answer.Decision) verdict {
-	leading, expected := decision.ListLeadingSet(), complete.ListLeadingSet()
+	leading, expected := decision.LeadingSet, complete.LeadingSet
 	return verdict{
 		hasFigures: decision.HasFigures(), isFlagged: decision.MissingCouldChangeTop, statedCoverage: decision.EvidenceCoverage,
 		isLost:  len(leading) == 0 && len(expected) > 0,

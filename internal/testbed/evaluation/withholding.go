@@ -157,7 +157,7 @@ func (s *withholdingScore) addGather(result withholdingGather, q *query) {
 	s.waiting.addEvent(result.isWaiting)
 	s.slow.addEvent(result.hasSecondRound || result.isWaiting)
 	s.earlyClose.addEvent(result.canOmitStragglers)
-	leading, expected := result.decision.ListLeadingSet(), q.allSites.ListLeadingSet()
+	leading, expected := result.decision.LeadingSet, q.allSites.LeadingSet
 	s.otherStatus.addEvent(result.decision.Status != q.allSites.Status)
 	if result.decision.HasFigures() {
 		s.flagged.addEvent(result.decision.MissingCouldChangeTop)
@@ -211,7 +211,7 @@ func (n *withholdingNetwork) measureRateShifts(seed uint64) []float64 {
 		}
 		actual, expected := poolTherapies(result.inputs), poolTherapies(n.newInputs(q, answer.MethodVersion))
 		for therapy := range actual {
-			if slices.ContainsFunc(result.decision.Ranking, func(row answer.Row) bool { return row.Therapy == result.inputs.Therapies[therapy].Name }) {
+			if slices.ContainsFunc(result.decision.Frozen.Ranking, func(row answer.Row) bool { return row.Therapy == result.inputs.Therapies[therapy].Name }) {
 				shifts = append(shifts, 100*(actual[therapy].Rate-expected[therapy].Rate))
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
@@ -14,11 +13,11 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 	if len(actual.Missing)+actual.WithheldSiteCount == 0 {
 		return nil
 	}
-	query, err := document.ParsePackets(packetsJSON)
+	packets, err := answer.ParsePackets(packetsJSON)
 	if err != nil {
 		return err
 	}
-	complete, err := t.computeAnswerWithReplies(*query, actual, packetsJSON, nil)
+	complete, err := t.computeAnswerWithReplies(packets, actual, nil)
 	if err != nil {
 		return err
 	}
@@ -26,7 +25,7 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 	verdict.IsDifferent = actual.HasFigures() && (actual.Status != complete.Status || !isLeaderSuggested)
 	verdict.HasLostFigures = !actual.HasFigures() && complete.HasFigures()
 	if verdict.IsNeedless {
-		reachable, err := t.computeAnswerWithReplies(*query, actual, packetsJSON, downSites)
+		reachable, err := t.computeAnswerWithReplies(packets, actual, downSites)
 		if err != nil {
 			return err
 		}
@@ -35,10 +34,11 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 	return nil
 }
 
-// computeAnswerWithReplies returns the answer that query would have had, under its own method version,
+// computeAnswerWithReplies returns the answer that packets would have had, under its own method version,
 // if every withholding site, and every missing one outside downSites, had sent the reply of its latest evidence version.
-func (t *Truth) computeAnswerWithReplies(query document.Query, actual *Answer, packetsJSON []byte, downSites []string) (*Answer, error) {
+func (t *Truth) computeAnswerWithReplies(packets *answer.Packets, actual *Answer, downSites []string) (*Answer, error) {
 	expected := t.profiles[actual.Profile.Key()]
+	query := *packets.Inputs
 	query.Sites = slices.Clone(query.Sites)
 	for index := range query.Sites {
 		site := &query.Sites[index]
@@ -63,12 +63,12 @@ func (t *Truth) computeAnswerWithReplies(query document.Query, actual *Answer, p
 			site.Packet.ReleaseID = evidence.ReleaseID{} // The checker's key would give the rates another random offset.
 		}
 	}
-	decision, err := answer.RecomputeDecision(&query, packetsJSON)
+	record, err := packets.Recompute(&query)
 	if err != nil {
 		return nil, err
 	}
 	recomputed := &Answer{}
-	return recomputed, json.Unmarshal(query.RenderAnswer(decision), recomputed)
+	return recomputed, json.Unmarshal(record.AnswerJSON(), recomputed)
 }
 
 // countPatients returns the patient count of the packet of site's latest evidence version, or 0 if it abstains.

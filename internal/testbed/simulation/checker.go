@@ -205,8 +205,8 @@ func (c *cluster) checkLoadIndependence(q *query, record *answer.Record) {
 }
 
 func getLeader(decision *answer.Decision) string {
-	if len(decision.Ranking) == 0 {
+	if len(decision.Frozen.Ranking) == 0 {
 		return ""
 	}
-	return decision.Ranking[0].Therapy
+	return decision.Frozen.Ranking[0].Therapy
 }
