@@ -29,8 +29,8 @@ type Definition struct {
 	// Files is the argument of Parse, from which a client builds the same definition.
 	Files Files
 
-	// assessedRows is nil in a definition that is no result of this package.
-	assessedRows *assessedRowCache
+	// cache is nil in a definition that is no result of this package.
+	cache *resultCache
 }
 
 // NewDefinition returns a definition whose therapies apply their rules to the cancer types of vocabulary.

@@ -2,7 +2,9 @@ package definition_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/definition"
@@ -47,6 +49,7 @@ func TestNormalizationIsIdempotent(t *testing.T) {
 		}
 		checkedCount++
 		checkFixedPoint(t, d, stated, canonical)
+		checkPlan(t, d, canonical)
 		// The further queries of a consultation are derived from the canonical profile.
 		parts := []profile.Profile{canonical}
 		for _, step := range d.ListRelaxations(canonical) {
@@ -70,4 +73,33 @@ func checkFixedPoint(t *testing.T, d *definition.Definition, stated, canonical p
 	if again, err := d.NormalizeProfile(canonical, nil); err != nil || !again.Equal(canonical) {
 		t.Fatalf("the profile %s gives %s, and then %s (%v)", formatJSON(stated), formatJSON(canonical), formatJSON(again), err)
 	}
+}
+
+// checkPlan checks the invariants of Definition.PlanConsultation for the canonical profile p.
+func checkPlan(t *testing.T, d *definition.Definition, p profile.Profile) {
+	const maxStratumCount = 8
+	patient, strata := d.PlanConsultation(p)
+	checkFixedPoint(t, d, p, patient)
+	again, strataAgain := d.PlanConsultation(patient)
+	require.Equal(t, string(formatJSON(again)), string(formatJSON(patient)))
+	require.Equal(t, fmt.Sprintf("%#v", strataAgain), fmt.Sprintf("%#v", strata))
+	if len(strata) > maxStratumCount || strata[0].Role != profile.RoleOwn {
+		t.Fatalf("the profile %s has the strata %v", formatJSON(p), strata)
+	}
+	keys := map[string]bool{}
+	for _, stratum := range strata {
+		checkFixedPoint(t, d, p, stratum.Profile)
+		if keys[stratum.Profile.Key()] || &d.ListRows(stratum.Profile)[0] != &d.ListRows(patient)[0] {
+			t.Fatalf("the stratum %v of %s is repeated, or has other rows", stratum, formatJSON(p))
+		}
+		keys[stratum.Profile.Key()] = true
+	}
+	first := strata[0].Profile
+	for _, finding := range slices.Concat(patient.Biomarkers, patient.Context) {
+		if !slices.Contains(slices.Concat(first.Biomarkers, first.Context), finding) {
+			t.Fatalf("the first stratum of %s lacks %s", formatJSON(p), finding)
+		}
+	}
+	require.Equal(t, slices.Equal(first.PriorTherapies, patient.PriorTherapies), true)
+	require.Equal(t, first.GetPatientCancerType(), patient.GetPatientCancerType())
 }

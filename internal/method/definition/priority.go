@@ -72,26 +72,36 @@ func (d *Definition) sortFindings(cancerType string, findings []profile.Biomarke
 		switch rank := d.RankFinding(b); {
 		case isRestated, !b.IsAlteration() && firstSibling >= 0 && findings[firstSibling].Gene != b.Gene:
 			ranks[b] = rankRepeatedFamily
-		case rank == rankSecondReceptor && slices.Contains(findings, erPositive), rank == rankPredictiveMarker:
+		case rank == rankSecondReceptor && slices.Contains(findings, erPositive):
 			ranks[b] = rank
-		case relevance.IsPreferred && rank == rankTarget:
-			ranks[b] = rankPreferredTarget
-		case relevance.IsPreferred:
-			ranks[b] = rankPreferred
-		case relevance.IsRequiredResult && !b.IsAlteration(),
-			(rank <= rankDriver || relevance.IsSelecting) && eligibility.IsNamedInCancerType(cancerType, b, d.Therapies):
-			ranks[b] = rankSpecific
-		case rank <= rankDriver && eligibility.IsUnnamedChange(b):
-			ranks[b] = rankPredictiveMarker
-		case relevance.IsSelecting:
-			ranks[b] = rankTarget
-		case relevance.IsNegativePredictor, relevance.IsRequiredResult, relevance.IsSubtype:
-			ranks[b] = min(rank, rankNormalPredictor)
 		default:
-			ranks[b] = rank
+			ranks[b] = d.rankInCancerType(cancerType, b, relevance)
 		}
 	}
 	return slices.SortedStableFunc(slices.Values(findings), func(a, b profile.Biomarker) int { return ranks[a] - ranks[b] })
+}
+
+// rankInCancerType returns the rank of b, which has relevance in cancerType, whatever the other findings are.
+func (d *Definition) rankInCancerType(cancerType string, b profile.Biomarker, relevance eligibility.Relevance) int {
+	switch rank := d.RankFinding(b); {
+	case rank == rankPredictiveMarker:
+		return rank
+	case relevance.IsPreferred && rank == rankTarget:
+		return rankPreferredTarget
+	case relevance.IsPreferred:
+		return rankPreferred
+	case relevance.IsRequiredResult && !b.IsAlteration(),
+		(rank <= rankDriver || relevance.IsSelecting) && eligibility.IsNamedInCancerType(cancerType, b, d.Therapies):
+		return rankSpecific
+	case rank <= rankDriver && eligibility.IsUnnamedChange(b):
+		return rankPredictiveMarker
+	case relevance.IsSelecting:
+		return rankTarget
+	case relevance.IsNegativePredictor, relevance.IsRequiredResult, relevance.IsSubtype:
+		return min(rank, rankNormalPredictor)
+	default:
+		return rank
+	}
 }
 
 // resolvePartialNegatives changes the criteria of p if matched negative results for only some of a therapy's targets bar it:

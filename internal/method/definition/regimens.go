@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/regimen"
@@ -39,7 +41,8 @@ func (d *Definition) bindRegimenLists() *Definition {
 	for index := range d.Therapies {
 		d.Therapies[index].RegimenLists = d
 	}
-	d.assessedRows = &assessedRowCache{owner: d}
+	ratings, _ := lru.New[ratingKey, findingRating](maxRatingCount) // it fails only for a size below 1
+	d.cache = &resultCache{owner: d, ratings: ratings}
 	return d
 }
 
@@ -51,12 +54,14 @@ func (d *Definition) ListRows(p profile.Profile) []eligibility.Therapy {
 	return d.Therapies
 }
 
-// assessedRowCache gives the queries of one regimen list the same slice, by which answer.RuleCache recognizes the rows.
-type assessedRowCache struct {
+// resultCache holds results that depend only on the definition.
+type resultCache struct {
 	// owner tells a copy of the definition, whose fields can differ, that the cache is not its own.
 	owner *Definition
-	// rowsByList maps a *regimen.List to the result of ListAssessedRows.
+	// rowsByList maps a *regimen.List to the result of ListAssessedRows. The queries of one list thus get the same
+	// slice, by which answer.RuleCache recognizes the rows.
 	rowsByList sync.Map
+	ratings    *lru.Cache[ratingKey, findingRating]
 }
 
 // ListAssessedRows is ListRows with what the clinical rules need of the network.
@@ -64,7 +69,7 @@ func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
 	if !p.IsRegimenLevel() {
 		return d.Therapies
 	}
-	list, cache := d.FindRegimenList(p.CancerType), d.assessedRows
+	list, cache := d.FindRegimenList(p.CancerType), d.cache
 	if cache == nil || cache.owner != d {
 		return d.bindRows(list)
 	}
