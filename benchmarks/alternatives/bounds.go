@@ -39,7 +39,7 @@ func (c *regionCatalogs) appendBounds(s *scatter, ask *wire.Request) []byte {
 	if c == nil || !slices.ContainsFunc(s.targets, func(asked target) bool { return !asked.isHeard }) {
 		return s.items
 	}
-	requested, err := profile.ParseKey(string(ask.ProfileKey))
+	requested, err := profile.ParseKey(string(ask.Parts[0].ProfileKey))
 	definition := c.definitions.Find(ask.Definition)
 	if err != nil || definition == nil {
 		return s.items

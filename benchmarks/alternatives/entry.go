@@ -114,7 +114,7 @@ func (e *entry) startQuery(ctx context.Context, submitted *backend.Query) *query
 	digest := sha256.Sum256([]byte(submitted.ID))
 	body := wire.AppendRequestBody(nil, &wire.Request{
 		QueryHash: wire.QueryHash(digest[:]), Definition: submitted.Definition.ID, IsUnlimited: submitted.Principal.Unlimited,
-		Requester: []byte(submitted.Principal.Requester()), ProfileKey: submitted.Profile.AppendKey(nil),
+		Requester: []byte(submitted.Principal.Requester()), Parts: []wire.Part{{ProfileKey: submitted.Profile.AppendKey(nil)}},
 	})
 	firstRound := productentry.MinFirstRound
 	e.mutex.Lock()

@@ -16,7 +16,7 @@ import (
 // sendGathers asks the relay of conn for the reply of siteName, gatherCount times.
 func sendGathers(t *testing.T, conn *transport.Conn, siteName string, gatherCount int) {
 	t.Helper()
-	body := wire.AppendRequestBody(nil, &wire.Request{Definition: wire.NewDefinitionID(definitionDigest), ProfileKey: []byte(commonProfile.Key())})
+	body := wire.AppendRequestBody(nil, &wire.Request{Definition: wire.NewDefinitionID(definitionDigest), Parts: []wire.Part{{ProfileKey: []byte(commonProfile.Key())}}})
 	gather := wire.AppendGather(nil, &wire.Gather{Remaining: queryTimeout, Body: body})
 	wire.SendOrClose(conn, wire.KindPlan, wire.Marshal(wire.Plan{Targets: []wire.Target{{Name: siteName}}}))
 	for range gatherCount {

@@ -167,14 +167,14 @@ func (s *scriptedSite) receiveRequest(conn *transport.Conn, payload []byte) erro
 	if err != nil {
 		return err
 	}
-	asked, err := profile.ParseKey(string(ask.ProfileKey))
+	asked, err := profile.ParseKey(string(ask.Parts[0].ProfileKey))
 	if err != nil {
 		return err
 	}
 	s.askCount.Add(1)
 	s.mutex.Lock()
 	received := receivedAsk{
-		conn: conn, id: ask.ID, token: evidence.NewTokenizer(catalogKey).ComputeToken(ask.ProfileKey), attempt: s.attempts[ask.QueryHash],
+		conn: conn, id: ask.ID, token: evidence.NewTokenizer(catalogKey).ComputeToken(ask.Parts[0].ProfileKey), attempt: s.attempts[ask.QueryHash],
 		reply: buildReply(s.identity.Name, s.version, asked.CancerType, s.patientCounts[asked.CancerType]),
 	}
 	s.attempts[ask.QueryHash]++

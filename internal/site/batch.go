@@ -1,14 +1,18 @@
 package site
 
 import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (
-	// maxRequestSize bounds what one request adds to the cache and the audit log.
+	// maxRequestSize bounds what each part of a request adds to the cache and the audit log.
 	maxRequestSize = 2048
 	// maxBatchSize gives a batch enough cache misses to overlap, and keeps its data in the processor's cache.
+	// It counts parts.
 	maxBatchSize = 256
 )
 
@@ -19,7 +23,8 @@ type requestBatch struct {
 	writer    ReplyWriter
 	requests  []wire.Request
 	payloads  []byte // backs the slices in requests
-	results   [maxBatchSize]result
+	partCount int
+	results   [maxBatchSize + profile.MaxStratumCount]result
 }
 
 // newStreamHandler returns the handler of the messages of one stream, whose replies go to writer.
@@ -42,18 +47,22 @@ func (r *responder) newStreamHandler(writer ReplyWriter) transport.Handler {
 // addRequest returns an error only for a malformed frame. The caller must call
 // answerRequests before it waits for more input.
 func (b *requestBatch) addRequest(payload []byte) error {
-	if len(payload) > maxRequestSize {
-		b.responder.metrics.countRequest(outcomeUnanswered)
-		_, err := wire.ParseRequest(payload)
-		return err
-	}
+	// The element after the last keeps the capacity of its Parts.
+	b.requests = slices.Grow(b.requests, 1)
+	request := &b.requests[:len(b.requests)+1][len(b.requests)]
 	b.payloads = append(b.payloads, payload...)
-	request, err := wire.ParseRequest(b.payloads[len(b.payloads)-len(payload):])
-	if err != nil {
+	if err := request.Parse(b.payloads[len(b.payloads)-len(payload):]); err != nil {
 		return err
 	}
-	b.requests = append(b.requests, request)
-	if len(b.requests) == maxBatchSize {
+	isOversized := func(part wire.Part) bool { return len(request.Requester)+len(part.ProfileKey) > maxRequestSize }
+	if slices.ContainsFunc(request.Parts, isOversized) {
+		b.responder.metrics.countRequest(outcomeUnanswered)
+		b.payloads = b.payloads[:len(b.payloads)-len(payload)]
+		return nil
+	}
+	b.requests = b.requests[:len(b.requests)+1]
+	b.partCount += len(request.Parts)
+	if b.partCount >= maxBatchSize {
 		b.answerRequests()
 	}
 	return nil
@@ -62,10 +71,10 @@ func (b *requestBatch) addRequest(payload []byte) error {
 func (b *requestBatch) answerRequests() {
 	for start, end := 0, 1; end <= len(b.requests); end++ {
 		if end == len(b.requests) || b.requests[end].Definition != b.requests[start].Definition {
-			b.responder.answerRequests(b.writer, b.requests[start:end], b.results[start:end])
+			b.responder.answerRequests(b.writer, b.requests[start:end], b.results[:])
 			start = end
 		}
 	}
-	clear(b.results[:len(b.requests)]) // They would keep a replaced arena from being freed.
+	b.partCount = 0
 	b.requests, b.payloads = b.requests[:0], b.payloads[:0]
 }

@@ -55,10 +55,10 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	const askCount = 2*maxBatchSize + 5
 	var payload []byte
 	for id := range askCount {
-		payload = wire.AppendRequest(payload[:0], &wire.Request{ID: uint64(id), ProfileKey: []byte(getGroupKey(id % 4))})
+		payload = wire.AppendRequest(payload[:0], &wire.Request{ID: uint64(id), Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(id % 4))}}})
 		require.NoError(t, batch.addRequest(payload))
 	}
-	oversized := wire.Request{ID: askCount, Requester: bytes.Repeat([]byte("r"), maxRequestSize), ProfileKey: []byte(getGroupKey(0))}
+	oversized := wire.Request{ID: askCount, Requester: bytes.Repeat([]byte("r"), maxRequestSize), Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(0))}}}
 	require.NoError(t, batch.addRequest(wire.AppendRequest(nil, &oversized)))
 	if batch.addRequest(payload[:len(payload)-1]) == nil {
 		t.Error("a truncated request was accepted")
@@ -164,12 +164,12 @@ func TestBatchAnswersEachRequestUnderItsOwnDefinition(t *testing.T) {
 	states, expected := stateWriter{}, stateWriter{}
 	batch := &requestBatch{responder: r, writer: states}
 	for id := range uint64(20) {
-		request := wire.Request{ID: id, ProfileKey: []byte(getGroupKey(1 + int(id%2)))}
+		request := wire.Request{ID: id, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(1 + int(id%2)))}}}
 		switch expected[id] = evidence.Missing; id % 5 {
 		case 1:
 			request.Definition[0] = 1
 		case 3:
-			request.ProfileKey = []byte("malformed")
+			request.Parts[0].ProfileKey = []byte("malformed")
 		default:
 			expected[id] = evidence.Abstained
 		}

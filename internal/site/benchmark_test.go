@@ -52,7 +52,7 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 			}
 			replies = nil
 		}
-		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(1<<30 + index), Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
+		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(1<<30 + index), Requester: []byte("hospital/clinician"), Parts: []wire.Part{{ProfileKey: []byte(key)}}})
 	}
 	warm.stop()
 
@@ -122,7 +122,7 @@ func BenchmarkColdBatches(b *testing.B) {
 	payloads := make([][]byte, batchSize*batchCount)
 	for index := range payloads {
 		key, requester := traffic.DrawQuery().Profile.Key(), fmt.Appendf(nil, "hospital/clinician-%d", index*index%requesterCount)
-		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(index), IsUnlimited: true, Requester: requester, ProfileKey: []byte(key)})
+		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(index), IsUnlimited: true, Requester: requester, Parts: []wire.Part{{ProfileKey: []byte(key)}}})
 	}
 	var elapsed time.Duration
 	for b.Loop() {

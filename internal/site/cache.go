@@ -136,15 +136,15 @@ func (c *replyCache) probe(key []byte, hash uint64) (entry cacheEntry, slot *uin
 	}
 }
 
-// findEntries sets the entry of each of at most maxBatchSize results, or nil. The loads of
+// findEntries sets the entry of each result, or nil. The loads of
 // each of its first loops are independent, so the processor waits for all of them at once.
-func (c *replyCache) findEntries(requests []wire.Request, results []result) (missCount int) {
+func (c *replyCache) findEntries(results []result) (missCount int) {
 	if c.slots == nil {
 		c.removeEntries()
 	}
 	c.hashes = c.hashes[:0]
-	for index := range requests {
-		c.hashes = append(c.hashes, maphash.Bytes(cacheSeed, requests[index].ProfileKey))
+	for index := range results {
+		c.hashes = append(c.hashes, maphash.Bytes(cacheSeed, results[index].getPart().ProfileKey))
 	}
 	for _, hash := range c.hashes {
 		c.prefetchSum += byte(c.slots[hash%cacheSlotCount])
@@ -154,7 +154,7 @@ func (c *replyCache) findEntries(requests []wire.Request, results []result) (mis
 		c.prefetchSum += c.arena[offset] + c.arena[min(offset+cacheLineBytes, len(c.arena)-1)] + c.arena[min(offset+2*cacheLineBytes, len(c.arena)-1)]
 	}
 	for index, hash := range c.hashes {
-		results[index].entry, _, _ = c.probe(requests[index].ProfileKey, hash)
+		results[index].entry, _, _ = c.probe(results[index].getPart().ProfileKey, hash)
 		if results[index].entry == nil {
 			missCount++
 		}

@@ -45,6 +45,7 @@ func (s *site) addCatalogs(ctx context.Context, request *wire.RegisterRequest, r
 			if err := s.upgradeSketch(&catalogs[index], version, key); err != nil {
 				return err
 			}
+			catalogs[index].Recorded = describeRecordedFields(version)
 			continue
 		}
 		uploaded, err := s.uploadCatalog(ctx, version, key, retained, request.Incarnation)
@@ -57,6 +58,16 @@ func (s *site) addCatalogs(ctx context.Context, request *wire.RegisterRequest, r
 		request.Catalog, request.PairedCatalog = &catalogs[0], catalogs[1]
 	}
 	return nil
+}
+
+func describeRecordedFields(version *disclosure.Version) wire.RecordedFields {
+	fields := wire.RecordedFields{Regimens: wire.NewRecording(version.RecordsRegimens())}
+	for endpoint := range fields.Endpoints {
+		if isRecorded, isKnown := version.RecordsEndpoint(endpoint); isKnown {
+			fields.Endpoints[endpoint] = wire.NewRecording(isRecorded)
+		}
+	}
+	return fields
 }
 
 // upgradeSketch replaces a sketch of an earlier release in description.
@@ -84,6 +95,7 @@ func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, k
 	}
 	description.Definition, description.CatalogKeyID = definition.Key.ID, evidence.NewTokenizer(key).KeyID()
 	description.SetSketch(sketch)
+	description.Recorded = describeRecordedFields(version)
 	for _, part := range parts {
 		if s.pause.isPending() {
 			return nil, errPausedMeanwhile

@@ -212,14 +212,16 @@ type testRequest struct {
 	// definition defaults to that of testDefinition.
 	definition wire.DefinitionID
 	demand     withholding.Demand
+	laterParts []wire.Part
 }
 
 func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	digest := sha256.Sum256([]byte(request.queryID))
 	message := wire.Request{
 		Definition: cmp.Or(request.definition, testDefinitionID()),
-		ID:         n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
-		Requester: []byte(request.requester), IsUnlimited: request.requester == "", Demand: request.demand,
+		ID:         n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]),
+		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
+		Parts: append([]wire.Part{{ProfileKey: []byte(request.profileKey), Demand: request.demand}}, request.laterParts...),
 	}
 	channel := make(chan []byte, 1)
 	n.mutex.Lock()

@@ -14,9 +14,11 @@ import (
 )
 
 // newManualResponder returns a responder with the groups 0 and 1, whose commits the caller runs.
-func newManualResponder(t *testing.T) *responder {
+func newManualResponder(t *testing.T) *responder { return newManualResponderWithGroups(t, 40, 41) }
+
+func newManualResponderWithGroups(t *testing.T, groupSizes ...int) *responder {
 	n := newTestNetwork(t)
-	n.importCases(formatCases(40, 41))
+	n.importCases(formatCases(groupSizes...))
 	storage := &reliableStorage{}
 	r := &responder{
 		getTime: time.Now, auditLog: require.Value(audit.OpenLog(t.TempDir())), metrics: newMetrics(nil),
@@ -33,7 +35,7 @@ func TestCommitSendsOnlyThePacketsThatHaveARow(t *testing.T) {
 	for _, isLogWritable := range []bool{true, false} {
 		r, states, expected := newManualResponder(t), stateWriter{}, stateWriter{}
 		for id := range uint64(maxBatchSize + 10) {
-			r.answerRequest(states, &wire.Request{ID: id, ProfileKey: []byte(getGroupKey(int(id % 2)))})
+			r.answerRequest(states, &wire.Request{ID: id, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(int(id % 2)))}}})
 			// The first request for each packet has its row in the ledger.
 			if expected[id] = evidence.Included; id >= 2 && !isLogWritable {
 				expected[id] = evidence.Missing
@@ -64,13 +66,13 @@ func TestFirstReleaseOnACongestedDiskIsDeferredAndThenSent(t *testing.T) {
 	t.Parallel()
 	r, writer := newManualResponder(t), &deferralCounter{stateWriter: stateWriter{}}
 	defer r.auditLog.Close()
-	r.answerRequest(writer, &wire.Request{ID: 1, ProfileKey: []byte(getGroupKey(0))})
+	r.answerRequest(writer, &wire.Request{ID: 1, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(0))}}})
 	require.NoError(t, r.commitCharges())
 	require.Equal(t, writer.deferralCount, 0)
 
 	r.commitPacer.congestionEnd = time.Now().Add(time.Hour)
-	r.answerRequest(writer, &wire.Request{ID: 2, ProfileKey: []byte(getGroupKey(0))})
-	r.answerRequest(writer, &wire.Request{ID: 3, ProfileKey: []byte(getGroupKey(1))})
+	r.answerRequest(writer, &wire.Request{ID: 2, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(0))}}})
+	r.answerRequest(writer, &wire.Request{ID: 3, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(1))}}})
 	if writer.deferralCount != 1 || len(writer.stateWriter) != 2 {
 		t.Errorf("got %d deferrals and the replies %v, expected a replay and one deferral", writer.deferralCount, writer.stateWriter)
 	}

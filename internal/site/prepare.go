@@ -11,11 +11,33 @@ import (
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
-// result is what becomes of one request. outcomeReleased is subject to the ledger.
+// result is what becomes of one part of a request. outcomeReleased is subject to the ledger.
 type result struct {
-	// entry is nil if the request has no valid profile key.
+	request   *wire.Request
+	partIndex int
+	// entry is nil if the part has no valid profile key.
 	entry   cacheEntry
 	outcome requestOutcome
+}
+
+func (r *result) getPart() *wire.Part { return &r.request.Parts[r.partIndex] }
+
+// getMessage returns the token and the encoded reply of a result whose outcome is not outcomeReleased.
+func (r *result) getMessage() []byte {
+	if r.outcome == outcomeUnanswered {
+		return unavailableMessage
+	}
+	return r.entry.getMessage()
+}
+
+// appendResults appends an unanswered result for each part of each request.
+func appendResults(results []result, requests []wire.Request) []result {
+	for index := range requests {
+		for partIndex := range requests[index].Parts {
+			results = append(results, result{request: &requests[index], partIndex: partIndex})
+		}
+	}
+	return results
 }
 
 // batchScratch holds the buffers that prepareResults reuses.
@@ -39,22 +61,23 @@ type batchScratch struct {
 	substitutes []byte
 }
 
-// prepareResults sets the result of each request, and records the replays among them in the audit log.
-func (r *responder) prepareResults(cache *replyCache, requests []wire.Request, results []result, now time.Time) {
+// prepareResults sets the entry and outcome of each result, and records the replays among them in the audit log.
+func (r *responder) prepareResults(cache *replyCache, results []result, now time.Time) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.setCatalogKey(r.catalogKey.Load())
-	if missCount := cache.findEntries(requests, results); missCount > 0 {
+	if missCount := cache.findEntries(results); missCount > 0 {
 		r.metrics.cacheMisses.Add(float64(missCount))
-		cache.addMissingEntries(requests, results)
+		cache.addMissingEntries(results)
 	}
+	cache.skipFallbackParts(results)
 	r.markReleasedParts(&cache.scratch, results)
-	r.replaceUnpaidPackets(cache, requests, results)
+	r.replaceUnpaidPackets(cache, results)
 
 	scratch := &cache.scratch
 	scratch.replayIndexes, scratch.replayedParts, scratch.replays = scratch.replayIndexes[:0], scratch.replayedParts[:0], scratch.replays[:0]
 	for index := range results {
-		request, entry := &requests[index], results[index].entry
+		request, entry := results[index].request, results[index].entry
 		results[index].outcome = entry.getOutcome()
 		if results[index].outcome == outcomeRefused && !cache.isPaused {
 			r.recordRefusal(request.QueryHash)
@@ -96,8 +119,8 @@ func (e cacheEntry) getOutcome() requestOutcome {
 	return outcomeReleased
 }
 
-// addMissingEntries computes the entry of each request that has none and a valid profile key.
-func (c *replyCache) addMissingEntries(requests []wire.Request, results []result) {
+// addMissingEntries computes the entry of each result that has none and a valid profile key.
+func (c *replyCache) addMissingEntries(results []result) {
 	scratch := &c.scratch
 	scratch.missIndexes, scratch.profiles, scratch.biomarkers = scratch.missIndexes[:0], scratch.profiles[:0], scratch.biomarkers[:0]
 	for index := range results {
@@ -107,7 +130,7 @@ func (c *replyCache) addMissingEntries(requests []wire.Request, results []result
 		start := len(scratch.biomarkers)
 		scratch.biomarkers = append(scratch.biomarkers, make([]profile.Biomarker, profile.MaxBiomarkerCount)...)
 		// The profile aliases the request, and is not read after this call.
-		if asked, err := profile.ParseKeyInto(viewAsString(requests[index].ProfileKey), scratch.biomarkers[start:start]); err == nil {
+		if asked, err := profile.ParseKeyInto(viewAsString(results[index].getPart().ProfileKey), scratch.biomarkers[start:start]); err == nil {
 			scratch.missIndexes, scratch.profiles = append(scratch.missIndexes, index), append(scratch.profiles, asked)
 		}
 	}
@@ -120,11 +143,33 @@ func (c *replyCache) addMissingEntries(requests []wire.Request, results []result
 			scratch.encodedParts = appendParts(scratch.encodedParts, scratch.ListParts())
 		}
 		c.version.RenumberReply(&reply)
-		token := c.tokenizer.ComputeToken(requests[index].ProfileKey)
+		token := c.tokenizer.ComputeToken(results[index].getPart().ProfileKey)
 		scratch.message = evidence.AppendReply(append(scratch.message[:0], token[:]...), &reply)
-		results[index].entry = c.add(requests[index].ProfileKey, scratch.message, scratch.encodedParts)
+		results[index].entry = c.add(results[index].getPart().ProfileKey, scratch.message, scratch.encodedParts)
 		if reply.State == evidence.Included && reply.Packet.PatientCount <= evidence.MaxWithheldBound {
 			results[index].entry.setCoarseBound(c.version.GetCoarseBound(scratch.profiles[profileIndex]))
+		}
+	}
+}
+
+// skipFallbackParts replaces by a plain abstention the packet of each part whose wire.Part.FallbackFor names a part
+// with any other reply. It precedes every decision that depends on the budget.
+func (c *replyCache) skipFallbackParts(results []result) {
+	var plainAbstentions wire.PartMask
+	for index := range results {
+		current := &results[index]
+		if current.partIndex == 0 {
+			plainAbstentions = 0
+		}
+		if current.entry == nil {
+			continue
+		}
+		isSkipped := current.getPart().FallbackFor&^plainAbstentions != 0
+		if isSkipped && evidence.PeekState(current.entry.getReply()) == evidence.Included {
+			current.entry = c.addSubstitute(current.entry, &evidence.Reply{State: evidence.Abstained}, nil)
+		}
+		if reply := current.entry.getReply(); len(reply) == 1 && evidence.PeekState(reply) == evidence.Abstained {
+			plainAbstentions |= 1 << current.partIndex
 		}
 	}
 }

@@ -183,3 +183,14 @@ func TestRestoredStoreConfirmsNoBoundsFromBeforeAPausedImport(t *testing.T) {
 	close(mayRegister)
 	require.WaitUntil(t, reconcileInterval/3, "the pause is registered", func() bool { return n.readRegistration().IsPaused })
 }
+
+func TestRegistrationSaysWhichFieldsTheEvidenceRecords(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	n.startSite()
+	expected := wire.RecordedFields{
+		Regimens: wire.NotRecorded, Endpoints: [...]wire.Recording{wire.Recorded, wire.NotRecorded, wire.NotRecorded},
+	}
+	require.Equal(t, n.readRegistration().Recorded, expected)
+}

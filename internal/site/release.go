@@ -17,7 +17,7 @@ import (
 // maxPartCount counts the total, the earlier packet, the remainder and the blocks.
 const maxPartCount = 3 + evidence.MaxBlockCount
 
-// pendingRelease is a request that waits for the ledger.
+// pendingRelease is a part of a request that waits for the ledger.
 type pendingRelease struct {
 	pendingRequest
 	// waitCount counts the submitted charges that are undecided, plus 1 while more can follow.
@@ -28,12 +28,13 @@ type pendingRelease struct {
 
 type pendingRequest struct {
 	responder *responder
-	writer    ReplyWriter
-	requestID uint64
-	demand    withholding.Demand
-	cache     *replyCache
-	entry     cacheEntry
-	partCount int
+	reply     *pendingReply
+	// requestPartIndex is the index in the request's Parts.
+	requestPartIndex int
+	demand           withholding.Demand
+	cache            *replyCache
+	entry            cacheEntry
+	partCount        int
 	// areSectionsDue is set while the sections wait for a total that the ledger has blocked.
 	areSectionsDue bool
 }
@@ -67,9 +68,13 @@ func newPendingRelease() *pendingRelease {
 }
 
 // chargeAndSend sends a packet of which a part is new, once the ledger allows its total. It leaves out the sections that the ledger does not allow.
-func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now time.Time, cache *replyCache, entry cacheEntry) {
+func (r *responder) chargeAndSend(reply *pendingReply, charged *result, now time.Time) {
+	request, cache, entry := &reply.request, reply.cache, charged.entry
 	p := newPendingRelease()
-	p.pendingRequest = pendingRequest{responder: r, writer: writer, requestID: request.ID, demand: request.Demand, cache: cache, entry: entry}
+	p.pendingRequest = pendingRequest{
+		responder: r, reply: reply, requestPartIndex: charged.partIndex, demand: charged.getPart().Demand,
+		cache: cache, entry: entry,
+	}
 	audited := audit.Request{Time: now, QueryHash: request.QueryHash, Requester: string(request.Requester)}
 	cache.mutex.Lock()
 	for cached := range entry.listParts() {
@@ -90,7 +95,7 @@ func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now
 		p.areSectionsDue = r.ledger.Submit(&total.charge)
 	}
 	if p.areSectionsDue || r.commitPacer.isCongested() {
-		sendDeferral(writer, request.ID)
+		reply.sendDeferral()
 	}
 	if !p.areSectionsDue {
 		p.submitSections()
@@ -138,7 +143,7 @@ func (p *pendingRelease) submitSection(section evidence.SectionSet, parts []pend
 	case !isAdmitted:
 		p.waitCount.Add(-int32(len(charges)))
 	case isBlocked && isNeeded:
-		sendDeferral(p.writer, p.requestID)
+		p.reply.sendDeferral()
 	case isBlocked:
 		time.AfterFunc(ledger.OptionalTimeout, p.responder.ledger.RetryBlocked)
 	}
@@ -177,7 +182,6 @@ func (p *pendingRelease) recycle() {
 
 // completeWithoutPacket acts on the outcome of a total that the ledger has not allowed.
 func (p *pendingRelease) completeWithoutPacket() {
-	r := p.responder
 	switch p.parts[0].outcome {
 	case ledger.Resumed:
 		p.repeatRequest()
@@ -186,10 +190,10 @@ func (p *pendingRelease) completeWithoutPacket() {
 	case ledger.OverShare:
 		p.sendRefusal(evidence.ReasonRequesterLimit)
 	case ledger.Deferred:
-		r.metrics.countRequest(outcomeUnanswered)
-		sendDeferral(p.writer, p.requestID)
+		p.reply.sendDeferral()
+		p.complete(nil, outcomeUnanswered)
 	case ledger.Unavailable:
-		r.sendUnavailable(p.writer, p.requestID)
+		p.complete(unavailableMessage, outcomeUnanswered)
 	}
 }
 
@@ -198,15 +202,15 @@ type sectionSet [len(disclosure.PartNames)]bool
 
 // sendPacket sends the total, and each section of which every part has an audit record for this request.
 func (p *pendingRelease) sendPacket() {
-	r, omitted, outcome := p.responder, p.listOmittedSections(), outcomeReplayed
+	omitted, outcome := p.listOmittedSections(), outcomeReplayed
 	if p.parts[0].outcome == ledger.Released {
 		outcome = outcomeReleased
 	}
 	message, err := p.cache.removeSections(p.entry.getMessage(), omitted, p.demand.Sections)
 	if omitted[disclosure.PartTotal] || err != nil {
-		r.sendUnavailable(p.writer, p.requestID)
+		p.complete(unavailableMessage, outcomeUnanswered)
 	} else {
-		r.sendReply(p.writer, p.requestID, message, outcome)
+		p.complete(message, outcome)
 	}
 }
 
@@ -239,18 +243,22 @@ func (c *replyCache) removeSections(message []byte, omitted sectionSet, named ev
 	return evidence.AppendReply(append(make([]byte, 0, len(message)), token[:]...), &reply), err
 }
 
-// repeatRequest answers the request from the version that is now served.
+// repeatRequest has the whole request answered again, from the version that is then served.
 func (p *pendingRelease) repeatRequest() {
-	charge := &p.parts[0].charge
-	p.responder.answerRequest(p.writer, &wire.Request{
-		ID: p.requestID, QueryHash: charge.QueryHash, Definition: p.cache.definitionID, IsUnlimited: !charge.IsLimited,
-		Requester: []byte(charge.Requester), ProfileKey: p.entry.getKey(), Demand: p.demand,
-	})
+	p.reply.needsRepeat.Store(true)
+	p.reply.endWait()
+}
+
+// complete sets the message of the part. Nil leaves the request without a reply.
+func (p *pendingRelease) complete(message []byte, outcome requestOutcome) {
+	p.responder.metrics.countRequest(outcome)
+	p.reply.messages[p.requestPartIndex] = message
+	p.reply.endWait()
 }
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
 	p.responder.recordRefusal(p.parts[0].charge.QueryHash)
 	refusal := evidence.Reply{State: evidence.Refused, Reason: reason}
 	token, _ := wire.SplitToken(p.entry.getMessage())
-	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(token[:], &refusal), outcomeRefused)
+	p.complete(evidence.AppendReply(token[:], &refusal), outcomeRefused)
 }

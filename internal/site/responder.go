@@ -2,10 +2,12 @@ package site
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/querytrace"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -41,54 +43,66 @@ type responder struct {
 }
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request) {
-	r.answerRequests(writer, []wire.Request{*request}, make([]result, 1))
+	r.answerRequests(writer, []wire.Request{*request}, nil)
 }
 
-// answerRequests takes at most maxBatchSize requests with one definition. results has their length, and is overwritten.
-func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, results []result) {
-	clear(results)
+// answerRequests takes requests with one definition. It uses the capacity of buffer, and leaves it zeroed.
+func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, buffer []result) {
 	cache, now := r.current.Load(), r.getTime()
-	// A site that is stopping says nothing, so that a query that needs it waits for its restart.
-	if cache == nil {
+	definitionID := requests[0].Definition
+	if cache != nil && len(cache.denied) > 0 {
+		requests = r.refuseDeniedRequests(writer, cache.denied, requests)
+	}
+	results := appendResults(buffer[:0], requests)
+	defer clear(results) // They would keep a replaced arena from being freed.
+	var isDeferred bool
+	switch {
+	case cache != nil:
+		isDeferred = cache.findDefinition(definitionID) == nil && r.shouldDefer != nil && r.shouldDefer(definitionID, now)
+	case r.isSuspended.Load(): // A rebuild in progress keeps the reconciliation from closing the streams.
+		isDeferred = r.canDefer(now)
+	default: // A site that is stopping says nothing, so that a query that needs it waits for its restart.
 		r.metrics.countResults(results)
-		if isSuspended := r.isSuspended.Load(); isSuspended && r.canDefer(now) {
-			sendDeferrals(writer, requests)
-		} else if isSuspended { // A rebuild in progress keeps the reconciliation from closing the streams.
-			for index := range requests {
-				r.writeReply(writer, requests[index].ID, unavailableMessage)
-			}
-		}
 		return
 	}
-	definitionID := requests[0].Definition
-	if len(cache.denied) > 0 {
-		requests = r.refuseDeniedRequests(writer, cache.denied, requests)
-		results = results[:len(requests)]
-	}
-	if cache.findDefinition(definitionID) == nil && r.shouldDefer != nil && r.shouldDefer(definitionID, now) {
+	if isDeferred {
 		r.metrics.countResults(results)
 		sendDeferrals(writer, requests)
 		return
 	}
 	cache = cache.selectDefinition(definitionID)
 	if cache != nil {
-		r.prepareResults(cache, requests, results, now)
+		r.prepareResults(cache, results, now)
 	}
 	r.metrics.countResults(results)
-	for index, result := range results {
-		if result.outcome == outcomeUnanswered {
-			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, unavailableMessage)
-		} else if result.outcome != outcomeReleased {
-			r.writeReply(r.selectWriter(writer, &requests[index], now), requests[index].ID, result.entry.getMessage())
-		}
-	}
 	// The goroutine that was woken last runs first. On one processor, a fast commit
 	// therefore ends before the stream's writer starts, and the round's replies share one write.
-	for index, result := range results {
-		if result.outcome == outcomeReleased {
-			r.chargeAndSend(r.selectWriter(writer, &requests[index], now), &requests[index], now, cache, result.entry)
+	for _, hasCharge := range [...]bool{false, true} {
+		remaining := results
+		for index := range requests {
+			request := &requests[index]
+			parts := remaining[:len(request.Parts)]
+			remaining = remaining[len(parts):]
+			switch {
+			case slices.ContainsFunc(parts, needsCharge) != hasCharge:
+			case hasCharge:
+				r.chargeParts(r.selectWriter(writer, request, now), parts, cache, now)
+			default:
+				r.writeReply(r.selectWriter(writer, request, now), request.ID, joinResults(parts))
+			}
 		}
 	}
+}
+
+func needsCharge(part result) bool { return part.outcome == outcomeReleased }
+
+// joinResults returns the reply to a request without a charge.
+func joinResults(parts []result) []byte {
+	var messages [profile.MaxStratumCount][]byte
+	for index := range parts {
+		messages[index] = parts[index].getMessage()
+	}
+	return wire.JoinParts(messages[:len(parts)])
 }
 
 // startDeferralTimeout sets r.deferralDeadline unless it is set.
@@ -107,17 +121,8 @@ func sendDeferrals(writer ReplyWriter, requests []wire.Request) {
 	}
 }
 
+// unavailableMessage says that the site cannot answer, so that the query does not wait for it.
 var unavailableMessage = evidence.AppendReply(make([]byte, len(evidence.Token{})), &evidence.Reply{Reason: evidence.ReasonUnavailable})
-
-// sendUnavailable says that the site cannot answer, so that the query does not wait for it.
-func (r *responder) sendUnavailable(writer ReplyWriter, requestID uint64) {
-	r.sendReply(writer, requestID, unavailableMessage, outcomeUnanswered)
-}
-
-func (r *responder) sendReply(writer ReplyWriter, requestID uint64, encoded []byte, outcome requestOutcome) {
-	r.metrics.countRequest(outcome)
-	r.writeReply(writer, requestID, encoded)
-}
 
 func (r *responder) writeReply(writer ReplyWriter, requestID uint64, encoded []byte) {
 	if r.replyDelay != nil {

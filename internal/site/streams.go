@@ -187,7 +187,8 @@ func (s *streams) attach(ctx context.Context, opened *stream) {
 		})
 		// A coordinator of network version 2 has stored neither the enrolment id nor the bound excess.
 		if err != nil || registration.Incarnation != request.Incarnation || registration.EvidenceVersion != request.EvidenceVersion || registration.EnrolmentID == "" ||
-			registration.BoundExcess != request.BoundExcess || registration.IsPaused != request.IsPaused {
+			registration.BoundExcess != request.BoundExcess || registration.IsPaused != request.IsPaused ||
+			registration.Recorded == (wire.RecordedFields{}) && !request.IsPaused {
 			s.onMismatch()
 		}
 		if err == nil || !backoff.Wait(opened.conn.Done()) {

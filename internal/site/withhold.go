@@ -14,7 +14,7 @@ const substituteChunkBytes = 4 << 10
 // replaceUnpaidPackets applies withholding.Demand.ChooseAction to each result whose total has a cost and is unpaid.
 // The caller holds the mutex of cache. The ledger still decides the packets that remain, and returns those
 // that concurrent charges have taken beyond the demand's share of the limit.
-func (r *responder) replaceUnpaidPackets(cache *replyCache, requests []wire.Request, results []result) {
+func (r *responder) replaceUnpaidPackets(cache *replyCache, results []result) {
 	var status ledger.Status
 	for index := range results {
 		entry := results[index].entry
@@ -27,7 +27,7 @@ func (r *responder) replaceUnpaidPackets(cache *replyCache, requests []wire.Requ
 				return
 			}
 		}
-		results[index].entry = r.chooseEntry(cache, entry, requests[index].Demand, &status)
+		results[index].entry = r.chooseEntry(cache, entry, results[index].getPart().Demand, &status)
 	}
 }
 

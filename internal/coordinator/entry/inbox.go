@@ -19,7 +19,7 @@ type inbox struct {
 	repliedCount, unreportedCount int
 	// nextReplyDueAt is one round and a grace after the last reply.
 	nextReplyDueAt time.Duration
-	tokens         evidence.TokenPair
+	tokens         wire.Tokens
 	// replies holds each site's first reply, and later ones that differ from it.
 	replies []encodedReply
 	// items holds the bytes of the replies, to which the packets of the record refer.
@@ -132,8 +132,7 @@ func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.Ite
 	site := &b.sites[siteIndex]
 	switch kind {
 	case wire.ItemToken:
-		token, _ := wire.SplitToken(data)
-		b.tokens.Add(siteIndex, token)
+		b.tokens.Add(siteIndex, data)
 	case wire.ItemBound, wire.ItemCoarseBound:
 		b.setBound(site, kind, data)
 	case wire.ItemReply:

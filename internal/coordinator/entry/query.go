@@ -163,7 +163,7 @@ func (q *Query) encodeBody(demand withholding.Demand) []byte {
 	digest := sha256.Sum256([]byte(q.ID))
 	return wire.AppendRequestBody(nil, &wire.Request{
 		QueryHash: wire.QueryHash(digest[:]), Definition: q.Definition.ID, IsUnlimited: q.Principal.Unlimited,
-		Requester: []byte(q.Principal.Requester()), ProfileKey: q.Profile.AppendKey(nil), Demand: demand,
+		Requester: []byte(q.Principal.Requester()), Parts: []wire.Part{{ProfileKey: q.Profile.AppendKey(nil), Demand: demand}},
 	})
 }
 

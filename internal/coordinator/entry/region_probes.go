@@ -8,7 +8,7 @@ import (
 )
 
 // probeBody is that of a request that belongs to no query.
-var probeBody = wire.AppendRequestBody(nil, &wire.Request{})
+var probeBody = wire.AppendRequestBody(nil, &wire.Request{Parts: []wire.Part{{}}})
 
 // probeSuspectRegions sends an empty request to each idle relay of a region that shows a sign of an outage. A relay counts
 // as responding until it ignores a request, so the region's offlineDelay would otherwise start only with later queries.

@@ -36,7 +36,7 @@ func BenchmarkRound(b *testing.B) {
 		}
 		machines[index] = m
 	}
-	gather := wire.AppendGather(nil, &wire.Gather{Remaining: gatherTime, Body: wire.AppendRequestBody(nil, &wire.Request{ProfileKey: make([]byte, 50)})})
+	gather := wire.AppendGather(nil, &wire.Gather{Remaining: gatherTime, Body: wire.AppendRequestBody(nil, &wire.Request{Parts: []wire.Part{{ProfileKey: make([]byte, 50)}}})})
 	message, reply := make([]byte, 100), []byte(nil)
 	message[0], message[len(evidence.Token{})] = 1, byte(evidence.Included)
 	runRound := func() (replyCount int) {

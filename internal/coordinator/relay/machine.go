@@ -54,7 +54,10 @@ type Machine struct {
 	rounds
 	deferredResponses
 	recovery
+	// message, request and reply are buffers.
 	message wire.MessageBuffer
+	request wire.Request
+	reply   wire.RelayedReply
 	// prefetchSum keeps the compiler from removing the loads of prefetchScatters.
 	prefetchSum byte
 }
@@ -136,10 +139,10 @@ func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, paylo
 		if err != nil || gather.Slot >= wire.PlanSlotCount {
 			return err
 		}
-		if _, err := wire.ParseRequestBody(gather.Body); err != nil {
+		if err := m.request.ParseBody(gather.Body); err != nil {
 			return fmt.Errorf("a request is malformed: %w", err)
 		}
-		m.startScatter(source, &gather, now)
+		m.startScatter(source, &gather, len(m.request.Parts), now)
 	case wire.KindWait:
 		var wait wire.Wait
 		if err := wire.Unmarshal(payload, &wait); err != nil {

@@ -97,7 +97,7 @@ func (f *fixture) sendGather(slot wire.PlanSlot, mode wire.GatherMode, siteNames
 	for _, name := range siteNames {
 		plan.Targets = append(plan.Targets, wire.Target{Name: name, Incarnation: 1})
 	}
-	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID()})
+	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID(), Parts: []wire.Part{{}}})
 	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Slack: f.slack, Body: body, NetworkQueueingDelay: f.networkDelay}
 	sent := &sentGather{sentAt: f.now, statuses: make([]wire.ItemKind, len(siteNames)), latencies: make([]time.Duration, len(siteNames))}
 	f.gathers = append(f.gathers, sent)

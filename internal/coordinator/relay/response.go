@@ -112,23 +112,38 @@ func (m *Machine) appendBound(s *scatter, position int, site *target) wire.ItemK
 	if catalog == nil {
 		return wire.ItemNone
 	}
-	if s.lookup == nil {
-		request, _ := wire.ParseRequestBody(s.body)
-		requested, err := profile.ParseKey(string(request.ProfileKey))
-		definition := m.Definitions.Find(request.Definition)
-		if err != nil || definition == nil {
+	if s.lookups == nil {
+		if s.lookups = m.buildLookups(s.body); s.lookups == nil {
 			return wire.ItemNone
 		}
-		s.lookup = coverage.NewLookup(requested, definition)
 	}
-	bound, isTight := catalog.GetBound(s.lookup, &s.tokens)
-	kind := wire.ItemCoarseBound
-	if isTight {
-		kind = wire.ItemBound
+	var buffer [profile.MaxStratumCount * binary.MaxVarintLen32]byte
+	bounds := buffer[:0]
+	kind := wire.ItemBound
+	for partIndex, lookup := range s.lookups {
+		bound, isTight := catalog.GetBound(lookup, new(s.tokens.GetPair(partIndex)))
+		bounds = binary.AppendUvarint(bounds, uint64(bound))
+		if !isTight {
+			kind = wire.ItemCoarseBound
+		}
 	}
-	var encoded [binary.MaxVarintLen32]byte
-	s.items = wire.AppendItem(s.items, position, kind, binary.AppendUvarint(encoded[:0], uint64(bound)))
+	s.items = wire.AppendItem(s.items, position, kind, bounds)
 	return kind
+}
+
+// buildLookups returns the lookup of each part of a valid body, or nil if its definition or a profile is unknown.
+func (m *Machine) buildLookups(body []byte) []*coverage.Lookup {
+	request, _ := wire.ParseRequestBody(body)
+	definition := m.Definitions.Find(request.Definition)
+	lookups := make([]*coverage.Lookup, len(request.Parts))
+	for index, part := range request.Parts {
+		requested, err := profile.ParseKey(string(part.ProfileKey))
+		if err != nil || definition == nil {
+			return nil
+		}
+		lookups[index] = coverage.NewLookup(requested, definition)
+	}
+	return lookups
 }
 
 func (m *Machine) sendResponse(s *scatter, now time.Duration) {

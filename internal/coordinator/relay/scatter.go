@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -20,17 +19,18 @@ type scatter struct {
 	// isSufficient is wire.Response.IsSufficient.
 	isSufficient bool
 	body         []byte
+	partCount    int
 	targets      []target
 	// states follows targets. awaitedCount counts those with ItemNone, lateCount those that are late or suspected,
 	// and pendingCount those without a final status.
 	states                                []targetState
 	awaitedCount, lateCount, pendingCount int
 
-	tokens evidence.TokenPair
+	tokens wire.Tokens
 	// boundTargets is nil after the first response.
 	boundTargets []target
-	// lookup is nil until a bound is needed.
-	lookup *coverage.Lookup
+	// lookups is nil until a bound is needed, and then has one for each part.
+	lookups []*coverage.Lookup
 	// items are those of the next response.
 	items []byte
 	// The last response was sent in reportedStage at respondedAt. isResponseDeferred is set while the scatter is in Machine.deferredIDs.
@@ -84,7 +84,7 @@ func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 	}
 }
 
-func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.Duration) {
+func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, partCount int, now time.Duration) {
 	m.closeExpired(now)
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
 	m.load.recordGather(source.rosterSizes[gather.Slot], now)
@@ -107,7 +107,8 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 	m.lastID++
 	*s = scatter{
 		id: m.lastID, entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, mode: gather.Mode, tokens: gather.Tokens,
-		body: append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
+		partCount: partCount,
+		body:      append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
 		targets: targets, states: append(s.states[:0], make([]targetState, len(targets))...), awaitedCount: len(targets), pendingCount: len(targets),
 		boundTargets: source.boundPlans[gather.Slot], isSecondPath: gather.Slot == wire.SlotSecondPath,
 		isSufficient: m.load.requestsPerSecond >= minOnePathLoad && !hasLossyStream(targets, now),
@@ -204,15 +205,16 @@ func (m *Machine) addReply(s *scatter, source *Stream, position int, message []b
 	if state.stream != source || isFinal(state.status) {
 		return
 	}
-	token, reply := wire.SplitToken(message)
-	if !s.tokens.IsComplete() && token != (evidence.Token{}) {
-		s.tokens.Add(position, token)
-		s.items = wire.AppendItem(s.items, position, wire.ItemToken, token[:])
+	reply := &m.reply
+	reply.Parse(message, s.partCount)
+	if len(reply.Tokens) > 0 && !s.tokens.IsComplete() {
+		s.tokens.Add(position, reply.Tokens)
+		s.items = wire.AppendItem(s.items, position, wire.ItemToken, reply.Tokens)
 	}
-	s.items = wire.AppendItem(s.items, position, wire.ItemReply, reply)
+	s.items = wire.AppendItem(s.items, position, wire.ItemReply, reply.Item)
 	s.setStatus(state, wire.ItemReply)
 	state.reportedStatus = wire.ItemReply
-	if len(reply) > 0 && (evidence.PeekState(reply) == evidence.Included || evidence.PeekState(reply) == evidence.Abstained) {
+	if !reply.NeedsBound {
 		state.reportedBound = wire.ItemBound
 	}
 	if s.awaitedCount == 0 || s.reportedStage >= stageStragglers {

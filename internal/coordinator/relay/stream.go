@@ -7,15 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
-
-// maxReplyBytes is above the size of a packet with the most therapies, blocks and partners, and the largest counts.
-// A longer reply is truncated, so that it fails validation at the entry without being relayed whole.
-const maxReplyBytes = evidence.MaxReplyBytes
 
 // site outlives its streams, so that plans can refer to it.
 type site struct {
@@ -182,7 +177,7 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 		if m.Trace != nil {
 			m.traceReply(s, source, requestID, now)
 		}
-		m.addReply(s, source, source.getRequest(requestID).position, reply[:min(len(reply), maxReplyBytes)], now)
+		m.addReply(s, source, source.getRequest(requestID).position, reply, now)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -72,6 +73,10 @@ type Roster struct {
 	EvidenceVersions []uint64
 	// PatientBound sums that of Sites.
 	PatientBound int64
+	// RegimenBounds divides PatientBound by whether the sites record regimens, and EndpointBounds
+	// by whether they record the endpoint with each profile.Endpoint.Index.
+	RegimenBounds  RecordingBounds
+	EndpointBounds [profile.EndpointCount]RecordingBounds
 	// DefinitionState is that of the same directory as the registrations.
 	DefinitionState wire.DefinitionState
 
@@ -155,10 +160,7 @@ func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
 		hasOtherSketches = hasOtherSketches || !earlier.GetSketch().Equal(site.GetSketch())
 	}
 	r.Sites = slices.DeleteFunc(r.Sites, func(site *Site) bool { return site.HasLeft })
-	r.PatientBound = 0
-	for _, site := range r.Sites {
-		r.PatientBound += int64(site.PatientBound)
-	}
+	r.sumBounds()
 	if hasOtherMembers {
 		r.buildIndex()
 	}

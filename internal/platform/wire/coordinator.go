@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
@@ -167,7 +166,7 @@ type Gather struct {
 	// Slack is how long the relay may wait for further gathers before it asks the sites.
 	Slack time.Duration
 	// Tokens is empty, or complete from other relays' sites.
-	Tokens evidence.TokenPair
+	Tokens Tokens
 	// Body is the result of AppendRequestBody.
 	Body []byte
 	// NetworkQueueingDelay is the median of the relays' Response.QueueingDelay, or 0 if it is unknown.
@@ -179,12 +178,11 @@ func AppendGather(buffer []byte, gather *Gather) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, gather.QueryID), gather.RequestIndex)
 	buffer = binary.AppendVarint(append(buffer, byte(gather.Slot), byte(gather.Mode)), gather.Remaining.Milliseconds())
 	buffer = binary.AppendUvarint(buffer, uint64(gather.Slack.Milliseconds()))
-	for index := range gather.Tokens.Tokens {
-		var token []byte
-		if gather.Tokens.IsComplete() {
-			token = gather.Tokens.Tokens[index][:]
+	for _, tokens := range gather.Tokens.encoded {
+		if !gather.Tokens.IsComplete() {
+			tokens = ""
 		}
-		buffer = varint.AppendBytes(buffer, token)
+		buffer = varint.AppendBytes(buffer, tokens)
 	}
 	return appendTrailingDelay(varint.AppendBytes(buffer, gather.Body), gather.NetworkQueueingDelay)
 }
@@ -197,9 +195,8 @@ func ParseGather(payload []byte) (Gather, error) {
 		Remaining: time.Duration(min(max(reader.ReadInt(), 0), maxGatherTime.Milliseconds())) * time.Millisecond,
 		Slack:     readInterval(&reader),
 	}
-	for index := range gather.Tokens.Tokens {
-		token, _ := SplitToken(reader.ReadBytes())
-		gather.Tokens.Add(-1-index, token)
+	for index := range gather.Tokens.encoded {
+		gather.Tokens.Add(-1-index, reader.ReadBytes())
 	}
 	gather.Body = reader.ReadBytes()
 	gather.NetworkQueueingDelay = readTrailingDelay(&reader)
@@ -263,7 +260,7 @@ type ItemKind uint8
 const (
 	// ItemNone is no item: the site is still within its usual round trip.
 	ItemNone ItemKind = iota
-	// ItemReply holds the site's encoded evidence.Reply.
+	// ItemReply holds the site's encoded evidence.Reply for each part. SplitParts reads it.
 	ItemReply
 	// ItemLate says that the site has just missed the first round.
 	ItemLate
@@ -277,11 +274,11 @@ const (
 	ItemShed
 	// ItemExpired is final: the site had too little time to tell a timeout from a backlog, or has a backlog and was not sent a second copy.
 	ItemExpired
-	// ItemToken holds the evidence.Token that the site sent.
+	// ItemToken holds the evidence.Token that the site sent for each part. Tokens.Add reads it.
 	ItemToken
-	// ItemBound holds the site's bound as a varint.
+	// ItemBound holds the site's bound for each part, as varints. ParseBounds reads it.
 	ItemBound
-	// ItemCoarseBound is an ItemBound that complete tokens could lower.
+	// ItemCoarseBound is an ItemBound of which complete tokens could lower a bound.
 	ItemCoarseBound
 )
 

@@ -11,7 +11,6 @@ import (
 
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
@@ -21,8 +20,8 @@ import (
 const (
 	// KindRequest is a message from the coordinator: a Request.
 	KindRequest transport.Kind = iota
-	// KindReply is a message from the site: the request's id (AppendReplyPrefix), then a token and an
-	// encoded evidence.Reply. A site that cannot answer yet replies later or never.
+	// KindReply is a message from the site: the request's id (AppendReplyPrefix), then for each part a token and an
+	// encoded evidence.Reply (AppendPart). A site that cannot answer yet replies later or never.
 	KindReply
 	// KindAttach is a call from the site: AttachRequest, with a Registration as result.
 	KindAttach
@@ -67,68 +66,6 @@ func NewDefinitionID(digest string) (id DefinitionID) {
 // QueryHash is the start of the SHA-256 of a query id. Sites never see the id.
 type QueryHash [16]byte
 
-// Request requests one site's reply. The relay retransmits it to a late site.
-// After ParseRequest, its slices alias the payload.
-type Request struct {
-	// ID identifies the gather at the relay.
-	ID        uint64
-	QueryHash QueryHash
-	// Definition names the therapies and vocabulary under which the entry reads the reply.
-	Definition DefinitionID
-	// Requester is "HOSPITAL/SUBJECT", for the audit log and the per-requester share.
-	Requester []byte
-	// IsUnlimited is set for an account that stands for many clinicians.
-	IsUnlimited bool
-	// ProfileKey is the Key of the canonical profile.
-	ProfileKey []byte
-	// Demand is zero before network version 4.
-	Demand withholding.Demand
-}
-
-// AppendRequest appends the encoding of request: its ID, and then its body.
-func AppendRequest(buffer []byte, request *Request) []byte {
-	return AppendRequestBody(binary.AppendUvarint(buffer, request.ID), request)
-}
-
-// AppendRequestBody appends the fields of request that a relay passes on unchanged.
-func AppendRequestBody(buffer []byte, request *Request) []byte {
-	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
-	flags := encodeFlag(request.IsUnlimited) | encodeFlag(request.Demand.IsCommon)<<1 | encodeFlag(request.Demand.IsRepeated)<<2
-	buffer = binary.AppendUvarint(buffer, flags|uint64(request.Demand.Sections)<<3)
-	buffer = varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
-	if demand := request.Demand; demand.IsCommon {
-		for _, value := range [...]int32{demand.Floor, demand.MaxTotalBound, demand.MaxCoarseBound} {
-			buffer = binary.AppendUvarint(buffer, uint64(value))
-		}
-	}
-	return buffer
-}
-
-// ParseRequest decodes the payload of a KindRequest message.
-func ParseRequest(payload []byte) (Request, error) {
-	reader := varint.NewReader(payload)
-	id := reader.ReadUint()
-	request, err := ParseRequestBody(reader.ReadRest())
-	request.ID = id
-	return request, err
-}
-
-// ParseRequestBody decodes the result of AppendRequestBody.
-func ParseRequestBody(body []byte) (request Request, err error) {
-	reader := varint.NewReader(body)
-	copy(request.QueryHash[:], reader.ReadFixed(uint64(len(request.QueryHash))))
-	copy(request.Definition[:], reader.ReadFixed(uint64(len(request.Definition))))
-	flags := reader.ReadUint()
-	request.IsUnlimited = flags&1 != 0
-	request.Requester, request.ProfileKey = reader.ReadBytes(), reader.ReadBytes()
-	if flags&2 != 0 {
-		readBound := func() int32 { return int32(min(reader.ReadUint(), evidence.UnknownBound)) }
-		request.Demand = withholding.Demand{IsCommon: true, IsRepeated: flags&4 != 0, Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound()}
-	}
-	request.Demand.Sections = evidence.SectionSet(flags>>3) & evidence.AllSections
-	return request, skipUnknownFields(&reader)
-}
-
 // AppendReplyPrefix appends the part of a KindReply payload that precedes a reply of replyLength bytes.
 func AppendReplyPrefix(buffer []byte, requestID uint64, replyLength int) []byte {
 	return varint.AppendCount(binary.AppendUvarint(buffer, requestID), replyLength)
@@ -141,7 +78,7 @@ func SplitReply(payload []byte) (requestID uint64, reply []byte, err error) {
 	return requestID, reply, skipUnknownFields(&reader)
 }
 
-// SplitToken returns the token that starts a site's reply, and the encoded evidence.Reply after it.
+// SplitToken returns the token that starts a part of a site's reply, and the encoded evidence.Reply after it.
 func SplitToken(reply []byte) (token evidence.Token, encoded []byte) {
 	if len(reply) < len(token) {
 		return token, nil
@@ -182,6 +119,9 @@ type CatalogDescription struct {
 	// StableSketch is duplicates.Sketches.Stable, if HasStableSketch. A coordinator of network version 4 drops both, and the site then registers them again.
 	StableSketch    cbor.ByteString `cbor:",omitempty"`
 	HasStableSketch bool            `cbor:",omitempty"`
+	// Recorded is zero from a site of network version 5. A coordinator of that version drops it, and the site then
+	// registers it again.
+	Recorded RecordedFields `cbor:",omitzero"`
 }
 
 // SetSketch stores sketches, which may be zero.

@@ -3,18 +3,18 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/withholding"
 )
 
 var (
-	sampleRequest = Request{ID: 300, QueryHash: QueryHash{9}, Definition: DefinitionID{4}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")}
+	sampleRequest = Request{ID: 300, QueryHash: QueryHash{9}, Definition: DefinitionID{4}, Requester: []byte("h/a"), IsUnlimited: true, Parts: []Part{{ProfileKey: []byte("LUAD")}}}
 	sampleGather  = Gather{
 		QueryID: 7, RequestIndex: 59, Slot: SlotSecondPath, Mode: ModeBounds, Remaining: 1900 * time.Millisecond, Body: AppendRequestBody(nil, &sampleRequest),
-		Tokens: evidence.TokenPair{Tokens: [2]evidence.Token{{1}, {2}}, SiteIndexes: [2]int{-1, -2}, Count: 2}, NetworkQueueingDelay: 2500 * time.Microsecond,
+		Tokens: Tokens{encoded: [2]string{"first token", "other token"}, firstSiteIndex: -1}, NetworkQueueingDelay: 2500 * time.Microsecond,
 	}
 	sampleResponse = Response{
 		QueryID: 7, RequestIndex: 59, ScatterID: 1 << 40, HasSpareCredit: true, RoundInterval: 10 * time.Millisecond, Elapsed: time.Second,
@@ -26,7 +26,7 @@ var (
 // The exceptions are earlierMessages, each of which lacks one more byte at the end.
 func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (Message, error), expected Message, earlierMessages ...Message) {
 	t.Helper()
-	for _, input := range [][]byte{payload, append(bytes.Clone(payload), 0xff, 1)} {
+	for _, input := range [][]byte{payload, append(bytes.Clone(payload), 0, 0xff, 1)} {
 		if parsed, err := parse(input); err != nil || !reflect.DeepEqual(parsed, expected) {
 			t.Errorf("parsed %+v with the error %v, expected %+v", parsed, err, expected)
 		}
@@ -47,7 +47,8 @@ func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (M
 func TestMessagesSkipUnknownFieldsAndRefuseTruncation(t *testing.T) {
 	checkCodec(t, AppendRequest(nil, &sampleRequest), ParseRequest, sampleRequest)
 	demanding := sampleRequest
-	demanding.Demand = withholding.Demand{IsCommon: true, IsRepeated: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
+	demanding.Parts = slices.Clone(sampleRequest.Parts)
+	demanding.Parts[0].Demand = withholding.Demand{IsCommon: true, IsRepeated: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
 	checkCodec(t, AppendRequest(nil, &demanding), ParseRequest, demanding)
 	earlierGather, earlierResponse := sampleGather, sampleResponse
 	earlierGather.NetworkQueueingDelay, earlierResponse.QueueingDelay = 0, 0
@@ -67,7 +68,7 @@ func FuzzParseGather(f *testing.F) {
 			return
 		}
 		if !parsed.Tokens.IsComplete() {
-			parsed.Tokens = evidence.TokenPair{}
+			parsed.Tokens = Tokens{}
 		}
 		if again, err := ParseGather(AppendGather(nil, &parsed)); err != nil || !reflect.DeepEqual(parsed, again) {
 			t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)

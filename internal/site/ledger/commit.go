@@ -17,6 +17,14 @@ const (
 // ErrCommitTimeout is Status.DiskErr from ExpireCommit until that Commit returns.
 var ErrCommitTimeout = fmt.Errorf("a write of the ledger has been blocked for over %v", CommitTimeout)
 
+// SubmitTogether calls submit, and starts no Commit meanwhile, so that one sync covers the charges that submit applies.
+// Neither submit nor a Charge.Done that it causes may call SubmitTogether.
+func (l *Ledger) SubmitTogether(submit func()) {
+	l.groupMutex.RLock()
+	defer l.groupMutex.RUnlock()
+	submit()
+}
+
 // Commit writes and syncs every queued charge at once, and only then reports
 // their outcomes. After an error the charges stay applied and no new one is
 // admitted until a later Commit succeeds, so a failing disk drains no budget.
@@ -24,7 +32,9 @@ func (l *Ledger) Commit() error { return l.CommitBatch(func() {}) }
 
 // CommitBatch is Commit that calls beforeOutcomes after its last disk operation and before its first Charge.Done, unless it has no work.
 func (l *Ledger) CommitBatch(beforeOutcomes func()) error {
+	l.groupMutex.Lock()
 	l.mutex.Lock()
+	l.groupMutex.Unlock()
 	records, releaseIDs := l.records, l.recordIDs
 	checkpoint, hasCheckpoint := Checkpoint{}, l.isCheckpointDue
 	if hasCheckpoint {

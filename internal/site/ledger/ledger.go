@@ -129,6 +129,9 @@ type Ledger struct {
 	// spentAtSwap is Reservation.Spent of the last confirmed swap.
 	spentAtSwap uint64
 
+	// groupMutex is held for reading by SubmitTogether. It is taken before mutex.
+	groupMutex sync.RWMutex
+
 	mutex sync.Mutex
 	// stateErr is nil only while this process may spend.
 	stateErr error

@@ -82,7 +82,7 @@ func (r *modelRelay) Send(kind transport.Kind, parts ...[]byte) error {
 				QueryID: gather.QueryID, RequestIndex: gather.RequestIndex, ScatterID: r.scatterID, IsSufficient: true, RoundInterval: roundInterval, HoldTime: holdTime,
 			},
 			receivedAt: now.Add(r.roundTrip), dueAt: now.Add(r.roundTrip + holdTime + siteRoundTrip),
-			targets: r.plans[gather.Slot], replies: getTraffic().repliesByKey[string(request.ProfileKey)], remaining: gather.Remaining,
+			targets: r.plans[gather.Slot], replies: getTraffic().repliesByKey[string(request.Parts[0].ProfileKey)], remaining: gather.Remaining,
 		}
 		r.pending = append(r.pending, *accepted)
 	case wire.KindWait:
