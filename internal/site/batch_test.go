@@ -46,7 +46,7 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 		reply := version.ComputeReply(require.Value(profile.ParseKey(key)), &disclosure.Scratch{})
 		encoded := evidence.AppendReply(nil, &reply)
 		encoded[0] = byte(evidence.Abstained)
-		cache.add([]byte(key), append(make([]byte, len(evidence.Token{})), encoded...), nil)
+		cache.add([]byte(key), 0, append(make([]byte, len(evidence.Token{})), encoded...), nil)
 	}
 	r.current.Store(cache)
 	patientCounts := recordingWriter{}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -29,8 +30,27 @@ const (
 	entryReplyLengthOffset = 2
 	entryPartsLengthOffset = 4
 	entryCoarseBoundOffset = 6
-	entryHeaderBytes       = 7
+	entryVariantOffset     = 7
+	entryHeaderBytes       = 8
 )
+
+// replyVariant holds the flags of a demand that select the contents of a packet. Each has its own entry for a profile.
+type replyVariant uint8
+
+const (
+	variantLifeTable replyVariant = 1 << iota
+	variantWithoutSections
+)
+
+func getVariant(demand *withholding.Demand) (variant replyVariant) {
+	if demand.NeedsLifeTable {
+		variant |= variantLifeTable
+	}
+	if demand.OmitsSections {
+		variant |= variantWithoutSections
+	}
+	return variant
+}
 
 var cacheSeed = maphash.MakeSeed()
 
@@ -120,7 +140,7 @@ func (e cacheEntry) isReleased() bool {
 }
 
 // probe returns the entry of key or, if there is none, the empty slot for it and the slot's tag.
-func (c *replyCache) probe(key []byte, hash uint64) (entry cacheEntry, slot *uint32, tag uint32) {
+func (c *replyCache) probe(key []byte, variant replyVariant, hash uint64) (entry cacheEntry, slot *uint32, tag uint32) {
 	tag = uint32(hash>>32) &^ (cacheArenaBytes - 1)
 	for index := hash; ; index++ {
 		slot = &c.slots[index%cacheSlotCount]
@@ -129,7 +149,7 @@ func (c *replyCache) probe(key []byte, hash uint64) (entry cacheEntry, slot *uin
 		}
 		if *slot&^(cacheArenaBytes-1) == tag {
 			entry = c.arena[*slot%cacheArenaBytes:]
-			if string(entry.getKey()) == string(key) {
+			if replyVariant(entry[entryVariantOffset]) == variant && string(entry.getKey()) == string(key) {
 				return entry, slot, tag
 			}
 		}
@@ -154,7 +174,8 @@ func (c *replyCache) findEntries(results []result) (missCount int) {
 		c.prefetchSum += c.arena[offset] + c.arena[min(offset+cacheLineBytes, len(c.arena)-1)] + c.arena[min(offset+2*cacheLineBytes, len(c.arena)-1)]
 	}
 	for index, hash := range c.hashes {
-		results[index].entry, _, _ = c.probe(results[index].getPart().ProfileKey, hash)
+		part := results[index].getPart()
+		results[index].entry, _, _ = c.probe(part.ProfileKey, getVariant(&part.Demand), hash)
 		if results[index].entry == nil {
 			missCount++
 		}
@@ -178,12 +199,12 @@ func (c *replyCache) setCatalogKey(key *[]byte) {
 }
 
 // add stores the reply of key and the result of appendParts, unless it has an entry.
-func (c *replyCache) add(key, reply, parts []byte) cacheEntry {
+func (c *replyCache) add(key []byte, variant replyVariant, reply, parts []byte) cacheEntry {
 	entryBytes, maxBytes := entryHeaderBytes+len(key)+len(parts)+len(reply), cmp.Or(c.arenaBytes, cacheArenaBytes)
 	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryBytes > maxBytes {
 		c.removeEntries()
 	}
-	entry, slot, tag := c.probe(key, maphash.Bytes(cacheSeed, key))
+	entry, slot, tag := c.probe(key, variant, maphash.Bytes(cacheSeed, key))
 	if entry != nil {
 		return entry
 	}
@@ -193,6 +214,7 @@ func (c *replyCache) add(key, reply, parts []byte) cacheEntry {
 		c.arena = append(make([]byte, 0, min(max(arenaGrowthFactor*(offset+entryBytes), minArenaBytes), maxBytes)), c.arena...)
 	}
 	c.arena = appendEntry(c.arena, key, reply, parts)
+	c.arena[offset+entryVariantOffset] = byte(variant)
 	*slot = tag | uint32(offset)
 	c.entryCount++
 	return c.arena[offset:]

@@ -138,14 +138,21 @@ func (c *replyCache) addMissingEntries(results []result) {
 	for profileIndex, index := range scratch.missIndexes {
 		reply := evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused}
 		scratch.encodedParts = scratch.encodedParts[:0]
+		part := results[index].getPart()
 		if !c.isPaused {
 			reply = c.version.FinishReply(profileIndex, &scratch.Scratch)
-			scratch.encodedParts = appendParts(scratch.encodedParts, scratch.ListParts())
+			releases := scratch.ListParts()
+			if part.Demand.OmitsSections && reply.State == evidence.Included {
+				reply.Packet.Earlier = nil
+				reply.Packet.Blocks = nil
+				releases = releases[:1]
+			}
+			scratch.encodedParts = appendParts(scratch.encodedParts, releases)
 		}
 		c.version.RenumberReply(&reply)
-		token := c.tokenizer.ComputeToken(results[index].getPart().ProfileKey)
+		token := c.tokenizer.ComputeToken(part.ProfileKey)
 		scratch.message = evidence.AppendReply(append(scratch.message[:0], token[:]...), &reply)
-		results[index].entry = c.add(results[index].getPart().ProfileKey, scratch.message, scratch.encodedParts)
+		results[index].entry = c.add(part.ProfileKey, getVariant(&part.Demand), scratch.message, scratch.encodedParts)
 		if reply.State == evidence.Included && reply.Packet.PatientCount <= evidence.MaxWithheldBound {
 			results[index].entry.setCoarseBound(c.version.GetCoarseBound(scratch.profiles[profileIndex]))
 		}

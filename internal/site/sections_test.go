@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tolvera.example/oncopool/internal/identity/attestation"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const (
@@ -152,5 +155,28 @@ func TestImportKeepsItsDistanceOnlyFromASentRemainder(t *testing.T) {
 		n.importCases(addFinding(formatSectionCases("added,IDC,NRAS:Q61R")))
 		n.sendCommand(control.Command{})
 		n.expectPatientCount("|NRAS|||alive_12m", expectedCount)
+	}
+}
+
+func TestDemandWithoutSectionsPaysOnlyForTheTotal(t *testing.T) {
+	t.Parallel()
+	n := newSectionTestNetwork(t)
+	n.importCases(formatSectionCases())
+	n.startSite()
+	for index, test := range []struct {
+		omitsSections bool
+		rowCount      int
+	}{{true, 1}, {false, 5}, {true, 1}} {
+		request := testRequest{profileKey: survivalKey, queryID: fmt.Sprint(index)}
+		request.demand = withholding.Demand{OmitsSections: test.omitsSections, Sections: evidence.NeededSections}
+		packet := n.awaitReply(n.startRequest(request)).Packet
+		if (packet.GetSections() == 0) != test.omitsSections || packet.UnpaidSections != 0 || packet.PatientCount != 26 {
+			t.Errorf("request %d got %+v, with omitsSections %v", index, packet, test.omitsSections)
+		}
+		require.Equal(t, len(n.listEvents(archive.AuditFilter{QueryID: request.queryID})), test.rowCount)
+		attested := require.Value(n.attestQuery(request.queryID, survivalKey))
+		if len(attested) != 1 || !slices.Contains(attested[0].Digests, attestation.ComputeDigest(&packet)) {
+			t.Errorf("the site attests %+v for request %d, which lacks its packet", attested, index)
+		}
 	}
 }

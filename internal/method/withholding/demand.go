@@ -41,6 +41,9 @@ type Demand struct {
 	// NeedsLifeTable asks for evidence.Packet.LifeTable, under no_next_treatment_6m or alive_12m.
 	// It needs network version 6. A site without life tables ignores it.
 	NeedsLifeTable bool
+	// OmitsSections makes the site neither send, charge nor log the blocks and the earlier packet. Sections is then
+	// ignored. It needs network version 6.
+	OmitsSections bool
 	// IsCommon is set unless the replies have shown that the profile is rare. The following fields are 0 without it.
 	IsCommon bool
 	// IsRepeated marks a further request for a packet that the replies have shown to be needed, and the first for a profile that is probably rare.

@@ -27,7 +27,8 @@ func TestRequestWithPartsIsRestoredAndValidated(t *testing.T) {
 	request := sampleRequest.Clone()
 	request.Parts = append(request.Parts,
 		Part{ProfileKey: []byte("IDC"), Demand: withholding.Demand{IsCommon: true, IsRepeated: true, Floor: 3}},
-		Part{ProfileKey: []byte("COAD"), FallbackFor: 0b11})
+		Part{ProfileKey: []byte("COAD"), FallbackFor: 0b11, Demand: withholding.Demand{NeedsLifeTable: true}},
+		Part{ProfileKey: []byte("SKCM"), Demand: withholding.Demand{OmitsSections: true}})
 	if parsed, err := ParseRequest(AppendRequest(nil, &request)); err != nil || !reflect.DeepEqual(parsed, request) {
 		t.Errorf("parsed %+v with the error %v, expected %+v", parsed, err, request)
 	}

@@ -45,12 +45,14 @@ type Part struct {
 // PartMask has the bit 1<<index for the part at each index.
 type PartMask uint16
 
-// The flags of a part. Only those of the first have flagUnlimited.
+// The flags of a part. Only those of the first have flagUnlimited. The last two need network version 6.
 const (
-	flagUnlimited = 1 << iota
-	flagCommon
-	flagRepeated
-	sectionsShift = iota
+	flagUnlimited     = 1 << 0
+	flagCommon        = 1 << 1
+	flagRepeated      = 1 << 2
+	sectionsShift     = 3
+	flagLifeTable     = 1 << 7
+	flagOmitsSections = 1 << 8
 )
 
 // Clone returns a copy that aliases nothing.
@@ -92,6 +94,7 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 
 func (p *Part) encodeFlags() uint64 {
 	flags := encodeFlag(p.Demand.IsCommon)*flagCommon | encodeFlag(p.Demand.IsRepeated)*flagRepeated
+	flags |= encodeFlag(p.Demand.NeedsLifeTable)*flagLifeTable | encodeFlag(p.Demand.OmitsSections)*flagOmitsSections
 	return flags | uint64(p.Demand.Sections)<<sectionsShift
 }
 
@@ -115,7 +118,11 @@ func readPart(reader *varint.Reader, flags uint64, fallbackFor PartMask) Part {
 			Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound(),
 		}
 	}
-	part.Demand.Sections = evidence.SectionSet(flags>>sectionsShift) & evidence.AllSections
+	part.Demand.NeedsLifeTable = flags&flagLifeTable != 0
+	part.Demand.OmitsSections = flags&flagOmitsSections != 0
+	if !part.Demand.OmitsSections {
+		part.Demand.Sections = evidence.SectionSet(flags>>sectionsShift) & evidence.AllSections
+	}
 	return part
 }
 
