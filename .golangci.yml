@@ -72,7 +72,7 @@ linters:
               desc: only commands and tests import the testbed
         method-versions-read-no-clinical-rule:
           files:
-            - "**/internal/method/{evidence,decision,frozen}/**"
+            - "**/internal/method/{evidence,decision,hazard,frozen}/**"
             - "!$test"
           deny:
             - pkg: tolvera.example/oncopool/internal/method/vocabulary

@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(./internal/method/{frozen/...,answer})
+packages=(./internal/method/{frozen/...,answer,decision,hazard})
 tests='Frozen|TestSavedRecordsStayReadable'
 
 work_directory=$(mktemp -d)

@@ -1,0 +1,214 @@
+package decision
+
+import (
+	"cmp"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/hazard"
+)
+
+// analysis is the verdict on the heard evidence of a consultation that meets its coverages.
+type analysis struct {
+	inputs *Inputs
+	tally  *tally
+	pool   *pool
+	rules  *rules
+	model  *model
+	// findingCourses holds each therapy's courses with the findings, and findingWeights those of the rankable ones.
+	findingCourses, findingWeights []float64
+	// support and usage are 0 unless a therapy is rankable. eligibleSupport sums the support of the eligible ones.
+	support, usage  []float64
+	eligibleSupport float64
+	isSparse        bool
+	// heard judges the evidence as it is.
+	heard *judge
+	// top is the therapy with the highest positive score, or -1.
+	top int
+	// unmetRequirement and betterRival are the therapies that cause those vetoes, or -1.
+	unmetRequirement, betterRival int
+	// members is the leading set, and is empty without a suggestion. options begins with it.
+	members, options []int
+	// isByFindings reports that the leader passed the test of the findings alone.
+	isByFindings bool
+}
+
+func newAnalysis(inputs *Inputs, t *tally, p *pool) *analysis {
+	a := &analysis{inputs: inputs, tally: t, pool: p, rules: newRules(inputs, p, &shift{}), top: -1, betterRival: -1}
+	a.setWeights()
+	a.isSparse = sum(a.findingCourses) < sparseCourses
+	a.model = newModel(inputs, p, a.rules.targeted, a.isSparse)
+	a.heard = a.newJudge(&shift{})
+	a.unmetRequirement = a.findUnmetRequirement(a.heard.candidates)
+	a.chooseMembers()
+	a.chooseOptions()
+	return a
+}
+
+// getSupportCounts returns the counts that show therapy to be in use: those of the patient's line,
+// or of all lines if it is given for the findings.
+func (a *analysis) getSupportCounts(therapy int) *therapyCounts {
+	if a.rules.targeted.contains(therapy) {
+		return &a.pool.finding[therapy]
+	}
+	return &a.pool.line[therapy]
+}
+
+func (a *analysis) getSupport(therapy int) float64 {
+	return a.getSupportCounts(therapy).countSureCourses()
+}
+
+func (a *analysis) setWeights() {
+	therapyCount := len(a.inputs.Therapies)
+	a.findingCourses = make([]float64, therapyCount)
+	a.findingWeights = make([]float64, therapyCount)
+	a.support = make([]float64, therapyCount)
+	a.usage = make([]float64, therapyCount)
+	for therapy := range therapyCount {
+		a.findingCourses[therapy] = a.pool.finding[therapy].countSureCourses()
+		if a.rules.eligible.contains(therapy) {
+			a.eligibleSupport += a.getSupport(therapy)
+		}
+		if a.rules.rankable.contains(therapy) {
+			a.findingWeights[therapy] = a.findingCourses[therapy]
+			a.support[therapy] = a.getSupport(therapy)
+		}
+	}
+	totalSupport := max(sum(a.support), 1)
+	for therapy := range a.rules.rankable.all() {
+		priorCourses := float64(usagePriorCourses*a.support[therapy]) / totalSupport
+		a.usage[therapy] = a.pool.own[therapy].countSureCourses() + priorCourses
+	}
+}
+
+// findUnmetRequirement returns the first therapy that is required for a finding without any of candidates, or -1.
+func (a *analysis) findUnmetRequirement(candidates therapySet) int {
+	metFindings := []string{""}
+	for therapy := range candidates.all() {
+		metFindings = append(metFindings, a.inputs.Therapies[therapy].RequiredFor)
+	}
+	for therapy := range a.inputs.Therapies {
+		if !slices.Contains(metFindings, a.inputs.Therapies[therapy].RequiredFor) {
+			return therapy
+		}
+	}
+	return -1
+}
+
+// findBetterRival returns the first of rivals that beats the top therapy, or -1. The records of the patients who
+// received it lack its target's result, so this patient can have that target too.
+func (a *analysis) findBetterRival(rivals therapySet, s *shift) int {
+	for rival := range rivals.all() {
+		if a.pool.finding[rival].hasFigures() && a.beats(rival, a.top, true, s) {
+			return rival
+		}
+	}
+	return -1
+}
+
+// findTop returns the one of therapies with the highest positive score, and that score, or -1.
+func (j *judge) findTop(therapies therapySet) (top int, topScore float64) {
+	top = -1
+	for therapy := range therapies.all() {
+		if score := j.computeScore(therapy); score > topScore {
+			top = therapy
+			topScore = score
+		}
+	}
+	return top, topScore
+}
+
+// chooseMembers sets top and the leading set.
+func (a *analysis) chooseMembers() {
+	leader, score := a.heard.findTop(a.heard.candidates)
+	a.top = leader
+	if leader < 0 || a.unmetRequirement >= 0 || a.rules.mostlyAltered != 0 {
+		return
+	}
+	if a.betterRival = a.findBetterRival(a.rules.rivals, &shift{}); a.betterRival >= 0 {
+		return
+	}
+	if a.isRegimenBlocked(leader) {
+		if !a.inputs.Therapies[leader].IsAvoidable {
+			return
+		}
+		leader, score = a.heard.findTop(a.heard.candidates &^ a.rules.getBlocked())
+		if leader < 0 || a.isRegimenBlocked(leader) || a.beats(a.top, leader, score > findingTestBonus, &shift{}) {
+			return
+		}
+	}
+	a.isByFindings = score > findingTestBonus
+	companions := a.getShownCompanions(leader)
+	var tied therapySet
+	for therapy := range (a.rules.rankable &^ a.rules.getBlocked() &^ companions &^ (1 << leader)).all() {
+		isUsed := a.support[therapy] >= minMemberCourses && a.getSupportCounts(therapy).hasFigures()
+		if a.heard.candidates.contains(therapy) || isUsed {
+			tied.addIf(therapy, !a.beats(leader, therapy, a.isByFindings, &shift{}))
+		}
+	}
+	a.members = slices.Concat([]int{leader}, slices.Collect(companions.all()), a.sortByEffect(tied))
+}
+
+// isRegimenBlocked reports whether therapy, or one that it is given with, cannot be suggested.
+func (a *analysis) isRegimenBlocked(therapy int) bool {
+	return a.rules.getBlocked()&(a.rules.companions[therapy]|1<<therapy) != 0
+}
+
+// getShownCompanions returns the companions of therapy that are suggested together with it.
+func (a *analysis) getShownCompanions(therapy int) (companions therapySet) {
+	for companion := range (a.rules.companions[therapy] & a.rules.rankable).all() {
+		companions.addIf(companion, a.getSupportCounts(companion).hasFigures())
+	}
+	return companions
+}
+
+// sortByEffect returns therapies by their posterior means, best first.
+func (a *analysis) sortByEffect(therapies therapySet) []int {
+	fit := a.model.getFit(a.isByFindings)
+	return slices.SortedStableFunc(therapies.all(), func(first, second int) int {
+		return cmp.Compare(fit.GetMean(first), fit.GetMean(second))
+	})
+}
+
+// chooseOptions lists the leading set, the targeted candidates, the therapies that stand out although they cannot lead,
+// and the other candidates.
+func (a *analysis) chooseOptions() {
+	available := a.rules.rankable &^ a.rules.objected &^ newTherapySet(a.members)
+	candidates := a.heard.candidates & available
+	var outstanding therapySet
+	for therapy := range (available &^ a.rules.targeted).all() {
+		if candidates.contains(therapy) {
+			outstanding.addIf(therapy, a.heard.testFindings(therapy) > 0)
+		} else if a.support[therapy] >= ampleCourses && a.getSupportCounts(therapy).hasFigures() {
+			outstanding.addIf(therapy, a.heard.testPooled(therapy, a.heard.usualZ, clearHazardRatio) > 0)
+		}
+	}
+	a.options = slices.Concat(a.members, a.sortByEffect(candidates&a.rules.targeted), a.sortByEffect(outstanding),
+		a.sortByEffect(candidates&^a.rules.targeted&^outstanding))
+}
+
+// compareLeader returns the leader's log hazard ratio against its comparator, and its z.
+func (a *analysis) compareLeader() (difference, z float64) {
+	weights := a.usage
+	if a.isByFindings {
+		weights = a.findingWeights
+	}
+	difference, deviation := a.heard.compare(a.listTerms(a.members[0], weights), a.isByFindings)
+	return difference, -difference / deviation
+}
+
+// qualify sets the members that say how sure a suggestion is.
+func (a *analysis) qualify(m *Members) {
+	leader := a.members[0]
+	difference, z := a.compareLeader()
+	m.IsTentative = z <= a.heard.usualZ
+	m.LeadingProbability = 1 - alpha
+	if m.IsTentative {
+		m.LeadingProbability = 0.9
+	}
+	m.Separation = SeparationClose
+	counts := &a.pool.finding[leader]
+	isAmple := counts.countSureCourses() >= ampleCourses && counts.siteCount >= ampleSites
+	if len(a.members) == 1 && leader == a.top && isAmple && difference <= hazard.ComputeLog(clearHazardRatio) {
+		m.Separation = SeparationClear
+	}
+}

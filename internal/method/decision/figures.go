@@ -1,0 +1,104 @@
+package decision
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+)
+
+// An answer shows each rate with a pseudorandom offset, and rounded. With exact rates,
+// the difference of two answers, across an import or an outage, isolates a patient's outcome.
+
+// roundCount rounds to 5, because an exact difference between two answers would prove that it is one patient.
+func roundCount(count int64) int { return int((max(count, 0) + 2) / 5 * 5) }
+
+// roundToStep rounds value half up to a multiple of 1/stepCount.
+func roundToStep(value, stepCount float64) float64 {
+	return math.Floor(float64(value*stepCount)+0.5) / stepCount
+}
+
+func clampRate(rate float64) float64 { return min(max(rate, 0), 1) }
+
+// drawVariate returns a nearly normal variate with mean 0 and variance 1: the sum of four uniform ones.
+func drawVariate(key uint64, index int) float64 {
+	message := [9]byte{8: byte(index)}
+	binary.BigEndian.PutUint64(message[:], key)
+	digest := sha256.Sum256(message[:])
+	const termCount, sumMean, sumDeviation = 4, 131070, 37837
+	total := 0
+	for term := range termCount {
+		total += int(binary.BigEndian.Uint16(digest[2*term:]))
+	}
+	return float64(total-sumMean) / sumDeviation
+}
+
+// coarsening says how the rates of some number of courses are shown. It depends only on the rounded number.
+type coarsening struct {
+	count float64
+	// deviation is that of the offset. One outcome moves an extreme rate as far as any other,
+	// so it follows the sampling deviation of a rate of one half.
+	deviation float64
+	// stepCount is the number of steps between the rates 0 and 1. A step is about one standard deviation.
+	stepCount float64
+}
+
+func newCoarsening(courseCount int64) coarsening {
+	count := float64(max(roundCount(courseCount), minRowCourses))
+	c := coarsening{count: count, deviation: float64(offsetZ * min(0.5/math.Sqrt(count), maxOffsetCourses/count))}
+	switch {
+	case count < 100:
+		c.stepCount = 10
+	case count < 400:
+		c.stepCount = 20
+	case count < 2500:
+		c.stepCount = 50
+	default:
+		c.stepCount = 100
+	}
+	return c
+}
+
+func (c coarsening) showRate(rate, variate float64) float64 {
+	return roundToStep(clampRate(rate+float64(c.deviation*variate)), c.stepCount)
+}
+
+// newFigures returns the shown form of counts, with the offset of variate.
+func newFigures(counts *therapyCounts, variate float64) Figures {
+	c := newCoarsening(counts.courseCount)
+	rate := c.showRate(clampRate(float64(counts.successCount)/float64(max(counts.courseCount, 1))), variate)
+	f := Figures{ResponseRate: rate, PatientCount: int(c.count), IsCountOnly: c.count < minRateCourses}
+	f.SiteCount = min(counts.siteCount, f.PatientCount)
+	// The Wilson interval around the shown rate reveals no more than that rate. The offset, the rounding
+	// and the sites' noise are symmetric, so they add to each of its sides in quadrature.
+	const zSquare = intervalZ * intervalZ
+	center := (float64(rate*c.count) + zSquare/2) / (c.count + zSquare)
+	radius := float64(intervalZ*math.Sqrt(float64(c.count*rate*(1-rate))+zSquare/4)) / (c.count + zSquare)
+	addedVariance := float64(c.deviation*c.deviation) + 1/float64(12*c.stepCount*c.stepCount) +
+		float64(counts.noiseVariance)/float64(c.count*c.count)
+	widenMargin := func(margin float64) float64 {
+		return math.Sqrt(float64(margin*margin) + float64(zSquare*addedVariance))
+	}
+	f.Lower = roundToStep(clampRate(rate-widenMargin(rate-center+radius)), 100)
+	f.Upper = roundToStep(clampRate(rate+widenMargin(center+radius-rate)), 100)
+	return f
+}
+
+// findVariateIndex returns the index of the variate of therapy in the column. Therapies with exactly the same courses share one,
+// or their average would have less offset.
+func (c column) findVariateIndex(therapy int) int {
+	counts := &c[therapy]
+	for other := range min(therapy, len(counts.partnerCounts)) {
+		if count := counts.exactCount; count > 0 && c[other].exactCount == count && counts.partnerCounts[other] == count {
+			return other
+		}
+	}
+	return therapy
+}
+
+// show returns the shown form of therapy in the column, or nil if it has too few courses or sites.
+func (c column) show(therapy int) *Column {
+	if !c[therapy].hasFigures() {
+		return nil
+	}
+	return &Column{Figures: newFigures(&c[therapy], drawVariate(c[therapy].offsetKey, c.findVariateIndex(therapy)))}
+}

@@ -1,0 +1,121 @@
+package decision
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// rules holds what the clinical rules and the course counts allow. Nothing in it depends on an outcome.
+type rules struct {
+	// eligible holds the therapies that suit the patient, and rankable those of them whose regimens do too.
+	eligible, rankable therapySet
+	targeted           therapySet
+	// objected holds the rankable therapies whose Objection holds, and conditional those with an UnconfirmedFinding.
+	objected, conditional therapySet
+	// mostlyAltered holds the therapies whose unstated target most matching patients have.
+	mostlyAltered therapySet
+	// rivals holds the frequent therapies that are barred only because their target is unstated.
+	rivals therapySet
+	// companions holds, for each therapy, those from whose results its own cannot be separated.
+	companions [evidence.MaxTherapyCount]therapySet
+}
+
+// getBlocked returns the therapies that are compared, and cannot be suggested.
+func (r *rules) getBlocked() therapySet { return r.objected | r.conditional }
+
+// newRules applies the clinical rules to the counts of p, with each share moved by shift.
+func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
+	r := &rules{}
+	var backbones therapySet
+	for index := range inputs.Therapies {
+		therapy := &inputs.Therapies[index]
+		courseCount := p.finding[index].courseCount
+		isOffTarget := therapy.Standing == standingOffTarget
+		isMajority := isOffTarget && therapy.IsMajoritySufficient && shift.exceeds(courseCount, p.patientCount, 0.5)
+		r.targeted.addIf(index, therapy.Standing == standingTargeted)
+		r.eligible.addIf(index, therapy.Standing == standingEligible || r.targeted.contains(index) || isMajority)
+		backbones.addIf(index, therapy.IsBackbone)
+		r.companions[index] = findCompanions(p.getPractice(index), therapy.IsAddOn, shift)
+		if therapy.UnstatedFinding != "" {
+			alteredCount := p.alteredPatientCounts[index]
+			sitesAgree := shift.exceeds(alteredCount, p.excludingPatientCounts[index], minAlteredAgreement)
+			r.mostlyAltered.addIf(index, sitesAgree && shift.exceeds(alteredCount, p.patientCount, minAlteredShare))
+			r.rivals.addIf(index, isOffTarget && !isMajority && shift.exceeds(courseCount, p.patientCount, minRivalShare))
+		}
+	}
+	// Barring one therapy can bar those that were given with it.
+	r.rankable = r.eligible
+	for previous := ^r.rankable; r.rankable != previous; {
+		previous = r.rankable
+		r.rankable = 0
+		for index := range previous.all() {
+			usable := previous | backbones | inputs.findTherapies(inputs.Therapies[index].ContinuedPartners)
+			isLoneAddOn := inputs.Therapies[index].IsAddOn && r.companions[index] == 0
+			hasUsableRegimen := r.companions[index]&^usable == 0 && !hasMostPartners(p.getPractice(index), ^usable, 0.5, shift)
+			r.rankable.addIf(index, !isLoneAddOn && hasUsableRegimen)
+		}
+	}
+	for index := range r.rankable.all() {
+		r.objected.addIf(index, hasObjection(inputs, index, p.getPractice(index), shift))
+		r.conditional.addIf(index, inputs.Therapies[index].UnconfirmedFinding != "")
+	}
+	return r
+}
+
+// getPractice returns the counts that say how therapy is combined: those with the findings, if they suffice.
+func (p *pool) getPractice(therapy int) *therapyCounts {
+	finding := &p.finding[therapy]
+	if line := &p.line[therapy]; finding.courseCount < minFindingCourses && line.courseCount > finding.courseCount {
+		return line
+	}
+	return finding
+}
+
+// findCompanions returns the therapies that over half of the courses of counts included. A combination counts in full
+// for each of its classes. For an add-on without any, it returns the most frequent partner.
+func findCompanions(counts *therapyCounts, isAddOn bool, shift *shift) (companions therapySet) {
+	if counts.combinationCount == 0 {
+		return 0
+	}
+	for partner, count := range counts.partnerCounts {
+		companions.addIf(partner, count > 0 && shift.exceeds(count, counts.exactCount, 0.5))
+	}
+	if companions == 0 && isAddOn && sum(counts.partnerCounts) > 0 {
+		return 1 << slices.Index(counts.partnerCounts, slices.Max(counts.partnerCounts))
+	}
+	return companions
+}
+
+// hasMostPartners reports whether over limit of the courses of counts can have had one of partners.
+func hasMostPartners(counts *therapyCounts, partners therapySet, limit float64, shift *shift) bool {
+	var partnerCount int64
+	for partner, count := range counts.partnerCounts {
+		if partners.contains(partner) {
+			partnerCount += count
+		}
+	}
+	return partnerCount > 0 && shift.exceeds(min(partnerCount, counts.combinationCount), counts.exactCount, limit)
+}
+
+// hasObjection reports whether the Objection of therapy holds. One with ObjectionPartners holds only if over
+// maxObjectedShare of the courses had one of them, or if the packets do not say what the courses included.
+func hasObjection(inputs *Inputs, therapy int, counts *therapyCounts, shift *shift) bool {
+	t := &inputs.Therapies[therapy]
+	if t.Objection == "" || len(t.ObjectionPartners) == 0 {
+		return t.Objection != ""
+	}
+	partners := inputs.findTherapies(t.ObjectionPartners)
+	var partnerCount int64
+	for partner := range partners.all() {
+		if counts.partnerCounts != nil {
+			partnerCount += counts.partnerCounts[partner]
+		}
+	}
+	if partners.contains(therapy) || sum(counts.partnerCounts) == 0 {
+		partnerCount = counts.combinationCount
+	}
+	noisyCount := max(counts.courseCount-counts.exactCount, 0)
+	objectedCount := min(partnerCount, counts.combinationCount) + noisyCount
+	return shift.exceeds(objectedCount, counts.exactCount+noisyCount, maxObjectedShare)
+}

@@ -1,0 +1,109 @@
+package decision
+
+import (
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/hazard"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// tableBuilder converts packets to the tables of package hazard. It reuses one table.
+type tableBuilder struct {
+	inputs  *Inputs
+	isMixed bool
+	table   hazard.Table
+}
+
+// isEventSuccess reports whether the tables count successes. A response is an event, and so is the next treatment or
+// death. Counting the lack of a response instead would compress every ratio between low rates.
+func (inputs *Inputs) isEventSuccess() bool {
+	return inputs.Endpoint.Index() == profile.EndpointResponse.Index()
+}
+
+// build returns the counts of therapies in packet, less those in subtrahend unless that is nil.
+func (b *tableBuilder) build(packet, subtrahend *evidence.Packet, therapies therapySet) *hazard.Table {
+	b.table = hazard.Table{
+		Entries: b.table.Entries[:0], IntervalCount: 1, IsStratified: b.isMixed,
+		NoiseVariance: packet.NoiseVariance, PatientCount: packet.PatientCount,
+	}
+	if subtrahend != nil {
+		b.table.NoiseVariance += subtrahend.NoiseVariance
+		b.table.PatientCount -= subtrahend.PatientCount
+	}
+	// A packet with noise has no comparisons, and a difference without patients is only noise.
+	if b.table.NoiseVariance > 0 && (b.isMixed || b.table.PatientCount <= 0) {
+		return &b.table
+	}
+	if b.inputs.usesLifeTables() && !b.isMixed {
+		// The courses of a life table are older than those of a binary packet, so neither contains the other.
+		if subtrahend != nil && hasLifeTable(packet) != hasLifeTable(subtrahend) {
+			return &b.table
+		} else if hasLifeTable(packet) {
+			b.addLifeTableEntries(packet, subtrahend, therapies)
+			return &b.table
+		}
+	}
+	for therapy := range therapies.all() {
+		if entry := b.buildBinaryEntry(packet, subtrahend, therapy); entry.AtRisk[0] != 0 || entry.Events[0] != 0 {
+			b.table.Entries = append(b.table.Entries, entry)
+		}
+	}
+	return &b.table
+}
+
+// usesLifeTables reports whether the life tables describe the deciding endpoint.
+func (inputs *Inputs) usesLifeTables() bool {
+	return inputs.Endpoint == profile.EndpointNoNextTreatment
+}
+
+func hasLifeTable(packet *evidence.Packet) bool { return len(packet.LifeTable) > 0 }
+
+func (b *tableBuilder) addLifeTableEntries(packet, subtrahend *evidence.Packet, therapies therapySet) {
+	b.table.IntervalCount = evidence.IntervalCount
+	for therapy := range therapies.all() {
+		row := &packet.LifeTable[therapy]
+		entry := hazard.Entry{Therapy: therapy, AtRisk: row.AtRisk, Events: row.Events}
+		if subtrahend != nil {
+			own := &subtrahend.LifeTable[therapy]
+			for interval := range evidence.IntervalCount {
+				entry.AtRisk[interval] = max(row.AtRisk[interval]-own.AtRisk[interval], 0)
+				entry.Events[interval] = min(max(row.Events[interval]-own.Events[interval], 0), entry.AtRisk[interval])
+			}
+		}
+		b.table.Entries = append(b.table.Entries, entry)
+	}
+}
+
+func (b *tableBuilder) buildBinaryEntry(packet, subtrahend *evidence.Packet, therapy int) hazard.Entry {
+	successCount := packet.Responders[therapy]
+	failureCount := packet.NonResponders[therapy]
+	if subtrahend != nil {
+		successCount -= subtrahend.Responders[therapy]
+		failureCount -= subtrahend.NonResponders[therapy]
+	}
+	// The guard can leave a patient out of the larger packet alone.
+	if b.table.NoiseVariance == 0 {
+		successCount = max(successCount, 0)
+		failureCount = max(failureCount, 0)
+	}
+	entry := hazard.Entry{Therapy: therapy}
+	entry.AtRisk[0] = successCount + failureCount
+	entry.Events[0] = failureCount
+	if b.inputs.isEventSuccess() {
+		entry.Events[0] = successCount
+	}
+	if !b.isMixed {
+		return entry
+	}
+	excess := evidence.GetCount(packet.Excess, therapy)
+	overlap := evidence.GetCount(packet.Overlap, therapy)
+	if subtrahend != nil {
+		overlap = max(overlap-evidence.GetCount(subtrahend.Overlap, therapy), 0)
+		excess = min(max(excess-evidence.GetCount(subtrahend.Excess, therapy), -overlap), overlap)
+	}
+	if !b.inputs.isEventSuccess() {
+		excess = -excess
+	}
+	entry.Excess = float64(excess) / evidence.StratumScale
+	entry.Overlap = float64(overlap) / evidence.StratumScale
+	return entry
+}
