@@ -35,10 +35,7 @@ func (s *server) getDefinition(ctx context.Context, input *definitionInput) (*ou
 	s.leaseQuota(ctx, s.limiter.RequestIdleLease, 0) // a query usually follows
 	active := s.GetDefinitions().Active
 	result := client.Definition{DefaultEndpoint: s.applyDefaultEndpoint(active).DefaultEndpoint}
-	result.ConsultationLevel = profile.LevelClass
-	if hasNamedDimensions() {
-		result.ConsultationLevel = cmp.Or(s.network.Load().ConsultationLevel, profile.LevelRegimen)
-	}
+	result.ConsultationLevel = cmp.Or(s.network.Load().ConsultationLevel, profile.LevelRegimen)
 	result.Version = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, active.HexDigest, active.Key, result.DefaultEndpoint, result.ConsultationLevel)))
 	if result.Version != input.KnownVersion {
 		result.Files = active.Files[:]

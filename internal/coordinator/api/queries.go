@@ -128,7 +128,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 			notify(proposed)
 		}
 		if followUp == nil {
-			return append(listRecentNames(), s.followUps.ListUnrequestedNames(proposed)...), nil
+			return listRecentNames(), nil
 		}
 		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
 	}

@@ -11,7 +11,6 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 )
 
@@ -74,25 +73,10 @@ func (s *server) normalizeProfile(ctx context.Context, definition *definitions.L
 		canonical, err = s.applyDefaultEndpoint(definition).NormalizeProfile(input.toProfile(line), isKnownGene)
 		return nil
 	})
-	if err := cmp.Or(lookupErr, err, checkNetworkVersion(canonical)); err != nil {
+	if err := cmp.Or(lookupErr, err); err != nil {
 		return profile.Profile{}, err
 	}
 	return canonical, nil
-}
-
-// hasNamedDimensions reports whether every site can read the named fields of a profile's key.
-func hasNamedDimensions() bool {
-	return config.GetNetworkVersion() >= profile.NamedDimensionNetworkVersion
-}
-
-func checkNetworkVersion(canonical profile.Profile) error {
-	dimension, isFound := canonical.FindNamedDimension()
-	if !isFound || hasNamedDimensions() {
-		return nil
-	}
-	field := profile.Dimensions[dimension].Field
-	return profile.NewFieldError(field, nil, "%s needs network version %d; omit it until the operator has run network raise-version",
-		field, profile.NamedDimensionNetworkVersion)
 }
 
 // applyDefaultEndpoint returns definition with the current default_endpoint, which can change without a new definition.

@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
@@ -50,39 +53,23 @@ func TestReturnOfTheHolderSavesOneLinkedAnswer(t *testing.T) {
 	})
 }
 
-// The earlier release takes every event of another kind than "c" for an opening.
-func TestEarlierReleaseSeesNoFollowUpWhoseProfileItWouldMisread(t *testing.T) {
+// Earlier releases hid the opening of some follow-ups from the workers of network version 4, and ended them for those.
+func TestFollowUpWithTheIndexNamesOfAMixedNetworkIsCompleted(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, n *network) {
 		n.submitQuery("plain", true)
-		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries",
-			`{"query_id": "adjuvant", "follow_up": true, "profile": {"cancer_type": "LUAD", "prior_therapies": ["adjuvant carboplatin"]}}`)
-		var openedIDs []string
-		for _, name := range require.Value(n.store.ListIndex(t.Context(), "follow-up/log/", 10)) {
-			if fields := strings.Split(name, "/"); fields[4] != "c" {
-				openedIDs = append(openedIDs, fields[5])
-			}
-		}
-		require.Equal(t, strings.Join(openedIDs, " "), "plain")
+		n.submitQuery("hidden", false)
+		plainName := require.Value(n.store.ListIndex(t.Context(), "follow-up/request/", 1))[0]
+		shardIndex := xxhash.Sum64String("hidden") % 64
+		write := n.store.Begin(t.Context(), "follow-up/write/hidden")
+		write.SetIndexNames(
+			"follow-up/request/hidden//ended/earlier-release",
+			strings.Replace(plainName, "/plain/", "/hidden/", 1),
+			fmt.Sprintf("follow-up/log/%02d/%x/c/hidden/o", shardIndex, math.MaxInt64-time.Now().UnixMilli()))
+		require.Value(write.Commit(t.Context(), kv.Value{Body: []byte{1}}))
+		n.expectState("hidden", client.FollowUpPending)
 		n.setAbsence(evidence.ReasonNone, 0)
 		time.Sleep(time.Minute)
 		n.expectAttemptCount(2, 2)
-	})
-}
-
-// That release would open a later request itself, but asks no site for a follow-up with an "ended" entry.
-func TestUnrequestedFollowUpEndsOnlyForTheEarlierRelease(t *testing.T) {
-	runNetwork(t, 1, func(t *testing.T, n *network) {
-		const bodyFormat = `{"query_id": "adjuvant", "follow_up": %v, "profile": {"cancer_type": "LUAD", "prior_therapies": ["adjuvant carboplatin"]}}`
-		n.submitQuery("plain", false)
-		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries", fmt.Sprintf(bodyFormat, false))
-		names := require.Value(n.store.ListIndex(t.Context(), "follow-up/", 10))
-		require.Equal(t, strings.Join(names, " "), "follow-up/request/adjuvant//ended/earlier-release")
-		n.expectState("adjuvant", client.FollowUpNone)
-		n.sendRequest(http.StatusOK, n.token, "POST /v1/queries", fmt.Sprintf(bodyFormat, true))
-		n.expectState("adjuvant", client.FollowUpPending)
-		n.setAbsence(evidence.ReasonNone, 0)
-		time.Sleep(time.Minute)
-		n.expectAttemptCount(1, 1)
 	})
 }
 

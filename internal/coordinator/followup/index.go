@@ -17,8 +17,6 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/eligibility"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -28,7 +26,7 @@ import (
 //	follow-up/request/EXACT_ID/SUFFIX/REQUESTER_DIGEST/GRANT   a request
 //	follow-up/request/EXACT_ID/SUFFIX/ended/CAUSE              its end without an answer
 //	follow-up/log/SHARD/REVERSED_TIME/KIND/QUERY_ID            an event, for the shard's worker; newest first
-//	follow-up/log/SHARD/REVERSED_TIME/c/QUERY_ID/o             an opening that the earlier release reads as the close of an unknown id
+//	follow-up/log/SHARD/REVERSED_TIME/c/QUERY_ID/o             an opening as earlier releases wrote it for some profiles
 const (
 	requestPrefix = "follow-up/request/"
 	logPrefix     = "follow-up/log/"
@@ -36,8 +34,8 @@ const (
 	carrierPrefix = "follow-up/write/"
 
 	endedKey = "ended"
-	// causeEarlierRelease ends a follow-up only for the earlier release, which runs until priorNameNetworkVersion.
-	causeEarlierRelease, priorNameNetworkVersion = "earlier-release", 5
+	// causeEarlierRelease was written for the workers of network version 4, and ends no follow-up.
+	causeEarlierRelease = "earlier-release"
 	// maxRequestEntryCount is far above the two entries for each query of a consultation.
 	maxRequestEntryCount = 256
 
@@ -85,28 +83,7 @@ func hashRequester(requester string) string {
 func (s *Service) ListRequestNames(first *answer.Record, grant auth.Grant) []string {
 	queryID, encodedGrant := first.Inputs.QueryID, base64.RawURLEncoding.EncodeToString(wire.Marshal(grant))
 	entry := requestEntry{queryID, hashRequester(first.Inputs.Requester), encodedGrant}
-	if s.hasOnlyTherapyNames(first.Inputs.Profile.PriorTherapies) {
-		return []string{entry.formatName(), s.formatEventName(eventOpened, queryID)}
-	}
-	// A worker of the earlier release would read a name such as "adjuvant carboplatin" as a failed class, and ask for another patient.
-	return []string{entry.formatName(), s.formatEventName(eventClosed, queryID) + hiddenOpeningSuffix}
-}
-
-// ListUnrequestedNames returns the index names to save with an answer whose follow-up is not requested.
-// A later request could reach the earlier release, whose worker would then misread the profile.
-func (s *Service) ListUnrequestedNames(first *answer.Record) []string {
-	if config.GetNetworkVersion() >= priorNameNetworkVersion || s.hasOnlyTherapyNames(first.Inputs.Profile.PriorTherapies) || !IsNeeded(first) {
-		return nil
-	}
-	return []string{requestEntry{first.Inputs.QueryID, endedKey, causeEarlierRelease}.formatName()}
-}
-
-// hasOnlyTherapyNames reports whether each of names is one of the network's therapies.
-func (s *Service) hasOnlyTherapyNames(names []string) bool {
-	therapies := s.GetDefinitions().Active.Therapies
-	return !slices.ContainsFunc(names, func(name string) bool {
-		return !slices.ContainsFunc(therapies, func(therapy eligibility.Therapy) bool { return therapy.Name == name })
-	})
+	return []string{entry.formatName(), s.formatEventName(eventOpened, queryID)}
 }
 
 func (s *Service) endRequest(ctx context.Context, first *answer.Record, cause string) error {

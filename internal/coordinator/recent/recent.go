@@ -84,7 +84,7 @@ func NewIndex(ctx context.Context, store kv.Client, logger *slog.Logger) *Index 
 
 // AddQuery records that requester got the answer of queryID. It does not wait for the store.
 func (x *Index) AddQuery(requester, queryID string) {
-	requester = selectListName(requester)
+	requester = auth.FoldRequester(requester)
 	added := entry{queryID, time.Now().UnixMilli()}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -102,7 +102,7 @@ func (x *Index) AddQuery(requester, queryID string) {
 // WaitForWrite writes requester's list at once. It returns when the list holds queryID from AddQuery, when a write
 // fails or when ctx is done. In the last two cases the background writer still has the id.
 func (x *Index) WaitForWrite(ctx context.Context, requester, queryID string) {
-	requester = selectListName(requester)
+	requester = auth.FoldRequester(requester)
 	for slices.ContainsFunc(x.copyPending(requester), func(e entry) bool { return e.QueryID == queryID }) {
 		select {
 		case result := <-x.writes.DoChan(requester, func() (any, error) {

@@ -9,24 +9,12 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/auth"
-	"tolvera.example/oncopool/internal/platform/config"
 )
 
 // The store saves an index entry in the write of each new answer, so that no crash separates the two.
 // Its name is the requester's prefix, the time until maxMillis, and the query id. Names therefore sort newest first.
 
 const maxMillis = math.MaxInt64
-
-// foldedNameNetworkVersion is the first in which every coordinator reads the list under the folded name.
-const foldedNameNetworkVersion = 5
-
-// selectListName returns the name under which the new entries of requester are written.
-func selectListName(requester string) string {
-	if config.GetNetworkVersion() < foldedNameNetworkVersion {
-		return requester
-	}
-	return auth.FoldRequester(requester)
-}
 
 func formatIndexPrefix(requester string) string {
 	digest := sha256.Sum256([]byte(requester))
@@ -35,7 +23,7 @@ func formatIndexPrefix(requester string) string {
 
 // FormatIndexName returns the name for kv.Write.SetIndexNames that lists the answer of queryID for requester.
 func FormatIndexName(requester, queryID string, now time.Time) string {
-	return fmt.Sprintf("%s%x/%s", formatIndexPrefix(selectListName(requester)), maxMillis-now.UnixMilli(), queryID)
+	return fmt.Sprintf("%s%x/%s", formatIndexPrefix(auth.FoldRequester(requester)), maxMillis-now.UnixMilli(), queryID)
 }
 
 // listSubmissions returns the entries of at least requester's latest queryCount new answers, newest first. Concurrent submissions of an id leave one each.

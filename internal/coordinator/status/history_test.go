@@ -1,7 +1,6 @@
 package status
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -80,31 +79,29 @@ func TestHistoryDoesNotDependOnWhoHoldsTheProfile(t *testing.T) {
 }
 
 func TestSharesSpanCoordinatorsAndRestartsAndExpire(t *testing.T) {
-	for _, networkVersion := range []int{columnarNetworkVersion - 1, columnarNetworkVersion} {
-		var stopped, restarted, other History
-		start := time.Unix(1e9, 0)
-		heard := []evidence.SiteResult{{Name: "a", Reply: evidence.Reply{State: evidence.Abstained}}}
-		stopped.RecordAnswer(heard, nil, start)
-		stopped.RecordView([]client.SiteStatus{{Name: "a", Online: true, DiskFailing: true}, {Name: "enrolled later"}}, start)
-		stopped.RecordAnswer(heard, nil, start)
-		stopped.RecordAnswer([]evidence.SiteResult{{Name: "a"}}, nil, start)
-		restarted.RecordView([]client.SiteStatus{{Name: "enrolled later"}}, start)
-		require.NoError(t, restarted.mergeRecords(stopped.encodeRecords(networkVersion, start)))
-		other.RecordAnswer(heard, nil, start.Add(2*time.Hour))
-		for _, expected := range []struct {
-			delay                time.Duration
-			hourShare, weekShare string
-		}{{2 * time.Hour, "100.0%", "50.0%"}, {6 * day, "-", "50.0%"}, {8 * day, "-", "-"}} {
-			view := []client.SiteStatus{{Name: "a"}}
-			if expected.delay > week { // A coordinator without answers sends no history.
-				describeHistories(view, start.Add(expected.delay), &restarted, &other)
-			} else {
-				describeHistories(view, start.Add(expected.delay), &other, &restarted)
-			}
-			hourShare, weekShare := formatPercent(view[0].HeardLastHour), formatPercent(view[0].HeardLastWeek)
-			if hourShare != expected.hourShare || weekShare != expected.weekShare || !view[0].LastSeenAt.Equal(start) {
-				t.Errorf("version %d: shares %s and %s, last seen %v; expected %+v and %v", networkVersion, hourShare, weekShare, view[0].LastSeenAt, expected, start)
-			}
+	var stopped, restarted, other History
+	start := time.Unix(1e9, 0)
+	heard := []evidence.SiteResult{{Name: "a", Reply: evidence.Reply{State: evidence.Abstained}}}
+	stopped.RecordAnswer(heard, nil, start)
+	stopped.RecordView([]client.SiteStatus{{Name: "a", Online: true, DiskFailing: true}, {Name: "enrolled later"}}, start)
+	stopped.RecordAnswer(heard, nil, start)
+	stopped.RecordAnswer([]evidence.SiteResult{{Name: "a"}}, nil, start)
+	restarted.RecordView([]client.SiteStatus{{Name: "enrolled later"}}, start)
+	require.NoError(t, restarted.mergeRecords(stopped.encodeRecords(start)))
+	other.RecordAnswer(heard, nil, start.Add(2*time.Hour))
+	for _, expected := range []struct {
+		delay                time.Duration
+		hourShare, weekShare string
+	}{{2 * time.Hour, "100.0%", "50.0%"}, {6 * day, "-", "50.0%"}, {8 * day, "-", "-"}} {
+		view := []client.SiteStatus{{Name: "a"}}
+		if expected.delay > week { // A coordinator without answers sends no history.
+			describeHistories(view, start.Add(expected.delay), &restarted, &other)
+		} else {
+			describeHistories(view, start.Add(expected.delay), &other, &restarted)
+		}
+		hourShare, weekShare := formatPercent(view[0].HeardLastHour), formatPercent(view[0].HeardLastWeek)
+		if hourShare != expected.hourShare || weekShare != expected.weekShare || !view[0].LastSeenAt.Equal(start) {
+			t.Errorf("shares %s and %s, last seen %v; expected %+v and %v", hourShare, weekShare, view[0].LastSeenAt, expected, start)
 		}
 	}
 }
@@ -119,9 +116,6 @@ func TestHistoryOfFormat1IsRead(t *testing.T) {
 	describeHistories(view, now, &history)
 	if *view[0].HeardLastHour != 0.25 || *view[0].HeardLastWeek != 0.75 || !view[0].LastSeenAt.Equal(now) {
 		t.Errorf("got %+v", view[0])
-	}
-	if written := history.encodeRecords(columnarNetworkVersion-1, now); !bytes.Equal(written, stored) {
-		t.Errorf("wrote %x for a network that may return to the earlier release, expected %x", written, stored)
 	}
 }
 
@@ -178,7 +172,7 @@ func newBusyHistory(siteCount int, now time.Time) (history *History, names []str
 func TestHistoryOfTenThousandSitesFitsItsRegister(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	history, names := newBusyHistory(10_000, now)
-	if size := len(history.encodeRecords(columnarNetworkVersion, now)); size > protocol.MaxRegisterBytes*3/4 {
+	if size := len(history.encodeRecords(now)); size > protocol.MaxRegisterBytes*3/4 {
 		t.Errorf("the history takes %d of the register's %d bytes", size, protocol.MaxRegisterBytes)
 	}
 	if size := len(wire.Marshal(history.NewReport(names, digestNames(names), now))); size > 12*len(names) {
@@ -190,11 +184,11 @@ func BenchmarkHistory(b *testing.B) {
 	now := time.Unix(1e9, 0)
 	for _, siteCount := range []int{2000, 7000} {
 		history, names := newBusyHistory(siteCount, now)
-		stored, report := history.encodeRecords(columnarNetworkVersion, now), wire.Marshal(history.NewReport(names, digestNames(names), now))
+		stored, report := history.encodeRecords(now), wire.Marshal(history.NewReport(names, digestNames(names), now))
 		sum := newSummary(siteCount)
 		for name, step := range map[string]func(){
 			"copy":   func() { history.copyRecords(now) },
-			"encode": func() { history.encodeRecords(columnarNetworkVersion, now) },
+			"encode": func() { history.encodeRecords(now) },
 			"report": func() { wire.Marshal(history.NewReport(names, digestNames(names), now)) },
 			"sum": func() {
 				var decoded probe.HistoryReport

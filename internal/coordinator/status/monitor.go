@@ -10,7 +10,6 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -157,7 +156,7 @@ func (m *Monitor) loadHistory(ctx context.Context) bool {
 func (m *Monitor) saveHistory(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	data := m.History.encodeRecords(config.GetNetworkVersion(), time.Now())
+	data := m.History.encodeRecords(time.Now())
 	if _, err := kv.UpdateRegister(ctx, m.Store, historyKeyPrefix+m.Prober.Name, func([]byte) ([]byte, error) { return data, nil }); err != nil {
 		m.Logger.Warn("the site history was not saved", "error", err)
 	}

@@ -8,9 +8,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// columnarNetworkVersion is the first network version that stores format 2. Until then a coordinator may return to a release that reads only format 1.
-const columnarNetworkVersion = 4
-
 // storedHistory is the content of a coordinator's register.
 type storedHistory struct {
 	Version int
@@ -46,16 +43,9 @@ func (h *History) copyRecords(now time.Time) (names []string, lastSeenAt []int64
 	return names, lastSeenAt, intervals
 }
 
-// encodeRecords returns the history in the format that networkVersion allows.
-func (h *History) encodeRecords(networkVersion int, now time.Time) []byte {
+// encodeRecords returns the history in format 2.
+func (h *History) encodeRecords(now time.Time) []byte {
 	names, lastSeenAt, intervals := h.copyRecords(now)
-	if networkVersion < columnarNetworkVersion {
-		stored := storedHistory{Version: 1, Sites: make(map[string]storedSite, len(names))}
-		for index, name := range names {
-			stored.Sites[name] = storedSite{intervals[periodHour].mapCounts(index), intervals[periodWeek].mapCounts(index), lastSeenAt[index]}
-		}
-		return wire.Marshal(stored)
-	}
 	stored := storedHistory{Version: 2, Names: names, LastSeenAt: lastSeenAt}
 	for periodIndex := range periods {
 		stored.Intervals[periodIndex] = map[int64][]byte{}
@@ -64,17 +54,6 @@ func (h *History) encodeRecords(networkVersion int, now time.Time) []byte {
 		}
 	}
 	return wire.Marshal(stored)
-}
-
-// mapCounts returns one period of the site at index, as storedSite holds it.
-func (intervals intervalTallies) mapCounts(index int) map[int64][2]uint64 {
-	counts := make(map[int64][2]uint64, len(intervals))
-	for start, tallies := range intervals {
-		if own := tallies[index]; own.answerCount > 0 {
-			counts[start] = [2]uint64{own.answerCount, own.answerCount - own.unheardCount}
-		}
-	}
-	return counts
 }
 
 // mergeRecords adds the result of an earlier process's encodeRecords.

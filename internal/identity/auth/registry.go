@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -133,11 +132,11 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 		return "", TokenRecord{}, fmt.Errorf("lifetime %v must be between 1s and %.0fh, which is a year", lifetime, MaxTokenLifetime.Hours())
 	}
 	token, record := GenerateToken(principal, now.Add(lifetime))
-	return token, record, storeToken(ctx, store, record, config.GetNetworkVersion(), now)
+	return token, record, storeToken(ctx, store, record, now)
 }
 
-// storeToken adds record to the register that every coordinator of networkVersion reads.
-func storeToken(ctx context.Context, store kv.Client, record TokenRecord, networkVersion int, now time.Time) error {
+// storeToken adds record to the shard of its requester.
+func storeToken(ctx context.Context, store kv.Client, record TokenRecord, now time.Time) error {
 	directory, err := store.SyncDirectory(ctx)
 	if err != nil {
 		return err
@@ -148,14 +147,8 @@ func storeToken(ctx context.Context, store kv.Client, record TokenRecord, networ
 		return err
 	case root.RestoreID < getRestoreID(directory):
 		return ErrSuspended
-	case networkVersion >= shardedNetworkVersion:
-		return addToShard(ctx, store, root, record, now)
 	}
-	err = updateRegistry(ctx, store, func(root *Registry) error { return root.addToken(record, now) })
-	if errors.Is(err, errRegisterFull) {
-		return fmt.Errorf("%w; `oncopool network raise-version` lifts it", err)
-	}
-	return err
+	return addToShard(ctx, store, root, record, now)
 }
 
 var errRegisterFull = fmt.Errorf("%d tokens are valid in the requester's register, which is the limit", maxRegisterTokenCount)

@@ -11,12 +11,9 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// From shardedNetworkVersion on, a new token goes to one of shardCount further registers, which have the format of a Registry.
+// From network version 4 on, a new token goes to one of shardCount further registers, which have the format of a Registry.
 // Revocations and blocks stay in the register of registryKey, which every release reads. See journal/operator-scale.md.
-const (
-	shardedNetworkVersion = 4
-	shardCount            = 64
-)
+const shardCount = 64
 
 var shardKeys = func() (keys [shardCount]string) {
 	for index := range keys {

@@ -4,28 +4,27 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-func TestMain(m *testing.M) {
-	config.RaiseNetworkVersion(shardedNetworkVersion)
-	os.Exit(m.Run())
-}
+const shardedNetworkVersion = 4
 
+// issueAtVersion stores a new token in the register that networkVersion used.
 func issueAtVersion(t *testing.T, store kv.Client, principal Principal, networkVersion int) (string, TokenRecord, error) {
 	token, record := GenerateToken(principal, time.Now().Add(time.Hour))
-	return token, record, storeToken(t.Context(), store, record, networkVersion, time.Now())
+	if networkVersion < shardedNetworkVersion {
+		return token, record, updateRegistry(t.Context(), store, func(root *Registry) error { return root.addToken(record, time.Now()) })
+	}
+	return token, record, storeToken(t.Context(), store, record, time.Now())
 }
 
-func TestTokensBeyondOneRegisterNeedTheRaisedVersion(t *testing.T) {
+func TestShardsHoldTokensBeyondAFullRegister(t *testing.T) {
 	store := kvmemory.New()
 	var earlierToken string
 	require.NoError(t, updateRegistry(t.Context(), store, func(root *Registry) error {
@@ -36,8 +35,6 @@ func TestTokensBeyondOneRegisterNeedTheRaisedVersion(t *testing.T) {
 		}
 		return nil
 	}))
-	_, _, err := issueAtVersion(t, store, clinician, shardedNetworkVersion-1)
-	require.ErrorContains(t, err, "network raise-version")
 	tokens := []string{earlierToken}
 	for index := range 100 {
 		token, _, err := issueAtVersion(t, store, Principal{Hospital: fmt.Sprint("h", index), Subject: "s", Role: RoleClinician}, shardedNetworkVersion)
@@ -50,19 +47,6 @@ func TestTokensBeyondOneRegisterNeedTheRaisedVersion(t *testing.T) {
 	}
 	if count := len(require.Value(ReadRegistry(t.Context(), store)).Tokens); count != maxRegisterTokenCount+100 {
 		t.Errorf("the registry lists %d tokens, expected %d", count, maxRegisterTokenCount+100)
-	}
-}
-
-func TestEarlierReleaseFindsEveryTokenAndRevocationOfAMixedNetwork(t *testing.T) {
-	store := kvmemory.New()
-	_, kept, err := issueAtVersion(t, store, clinician, shardedNetworkVersion-1)
-	require.NoError(t, err)
-	_, revoked, err := issueAtVersion(t, store, clinician, shardedNetworkVersion-1)
-	require.NoError(t, err)
-	require.Value(RevokeToken(t.Context(), store, revoked.ID()))
-	// The earlier release reads only this register.
-	if root := require.Value(readRoot(t.Context(), store)); len(root.Tokens) != 1 || root.Tokens[0].ID() != kept.ID() || !root.isRevoked(revoked.ID()) {
-		t.Errorf("the register holds %+v", root)
 	}
 }
 
@@ -85,14 +69,14 @@ func TestRolesRevocationsAndRestoresCoverTokensOfBothVersions(t *testing.T) {
 			checkToken(t, revokedToken, ErrInvalidToken, authenticator)
 
 			require.Value(kv.UpdateRegister(t.Context(), store, kv.RestoreKey, func([]byte) ([]byte, error) { return []byte{1}, nil }))
-			_, _, err = issueAtVersion(t, store, clinician, networkVersion)
+			_, _, err = issueAtVersion(t, store, clinician, shardedNetworkVersion)
 			require.ErrorContains(t, err, "suspended")
 			if deleted := require.Value(ResumeAccess(t.Context(), store)); len(deleted) != 1 || deleted[0].ID() != ComputeTokenID(deletedToken) {
 				t.Errorf("ResumeAccess deleted %+v", deleted)
 			}
 			time.Sleep(MaxRevocationDelay)
 			checkToken(t, deletedToken, ErrInvalidToken, authenticator)
-			newToken, _, err := issueAtVersion(t, store, auditor, networkVersion) // rewrites the shard of deletedToken
+			newToken, _, err := issueAtVersion(t, store, auditor, shardedNetworkVersion) // rewrites the shard of deletedToken
 			require.NoError(t, err)
 			checkToken(t, newToken, nil, authenticator)
 			checkToken(t, deletedToken, ErrInvalidToken, authenticator)

@@ -23,9 +23,6 @@ const (
 	firstNamedDimension = DimensionAfter
 )
 
-// NamedDimensionNetworkVersion is the first network version with After, ECOG and TherapyLevel.
-const NamedDimensionNetworkVersion = 4
-
 // The values of Profile.TherapyLevel. The canonical form of LevelClass is empty.
 const (
 	LevelClass   = "class"

@@ -42,10 +42,6 @@ func ReadFiles(network *config.Network) (*Loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	if network.RegimensFile != "" && network.NetworkVersion < profile.NamedDimensionNetworkVersion {
-		return nil, fmt.Errorf("regimens_file %q needs network version %d; run network raise-version first",
-			network.RegimensFile, profile.NamedDimensionNetworkVersion)
-	}
 	if aliasCSV := &files[config.GeneAliasesIndex]; *aliasCSV != nil {
 		if *aliasCSV, err = vocabulary.MarkNewSymbols(*aliasCSV); err != nil {
 			return nil, fmt.Errorf("gene_aliases_file %q: %w", network.GeneAliasesFile, err)

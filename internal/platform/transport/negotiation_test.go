@@ -42,7 +42,7 @@ func TestPeersWithoutACommonVersionFailWithTheCause(t *testing.T) {
 		expected                       string
 	}{
 		"newer client":               {[]string{laterVersion}, nil, "no protocol version in common; this node has [oncopool/7]"},
-		"newer server":               {nil, []string{laterVersion}, "no protocol version in common; this node has [oncopool/6 oncopool/5"},
+		"newer server":               {nil, []string{laterVersion}, "no protocol version in common; this node has [oncopool/6 oncopool/5]"},
 		"server without negotiation": {nil, []string{}, "r01-c0 negotiates no protocol version; upgrade it"},
 	} {
 		t.Run(name, func(t *testing.T) {

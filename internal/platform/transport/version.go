@@ -5,7 +5,7 @@ import "strconv"
 // The network versions that this release supports. Each has one protocol and one set of stored formats.
 // A release keeps the newest version of the release before it. See docs/upgrades.md.
 const (
-	OldestVersion = 4
+	OldestVersion = 5
 	NewestVersion = 6
 )
 

@@ -3,12 +3,8 @@ package disclosure
 import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
-
-// importReasonNetworkVersion is the first network version with evidence.ReasonDimensionNeedsImport.
-const importReasonNetworkVersion = 5
 
 // HasNamedDimensions reports whether the version can answer by regimen, and with "after" or "ecog".
 func (v *Version) HasNamedDimensions() bool { return v.stored.Table.HasNamedDimensions() }
@@ -23,9 +19,6 @@ func (v *Version) getFloor(query cohort.Query) int {
 func (v *Version) getEmptyReply(p *profile.Profile) (evidence.State, evidence.Reason) {
 	first, isNamed := p.FindNamedDimension()
 	if isNamed && !v.HasNamedDimensions() {
-		if config.GetNetworkVersion() < importReasonNetworkVersion {
-			return evidence.Missing, evidence.ReasonUnavailable
-		}
 		return evidence.Missing, evidence.ReasonDimensionNeedsImport
 	}
 	reason := v.abstentionReasons[p.Endpoint.Index()]

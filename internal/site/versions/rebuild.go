@@ -13,9 +13,6 @@ import (
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
-// retirementsNetworkVersion is the network version from which a rebuild has disclosure.BuildInput.HasRetirements.
-const retirementsNetworkVersion = 5
-
 // ErrNotReproducible means that the logged rebuilds do not lead from the version on disk to the published one.
 var ErrNotReproducible = errors.New("the published evidence version is no rebuild of the one on disk")
 
@@ -62,7 +59,7 @@ func newRebuildTask(name string, build func(*Store, Head, rebuildInput) (*staged
 // rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
 func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings, coveringDigest string) (*Loaded, error) {
 	rebuild := Rebuild{Definition: v.definitionKey, Rules: current.ComputeRules(v.cfg), Withdrawn: current.Withdrawn, FileFormat: disclosure.FileFormat}
-	rebuild.HasRetirements, rebuild.ComparesPersons = config.GetNetworkVersion() >= retirementsNetworkVersion, true
+	rebuild.HasRetirements, rebuild.ComparesPersons = true, true
 	head, err := v.replaceNewest(ctx, rebuildTask, rebuildInput{rebuild, v.readDefinitionFiles(), coveringDigest})
 	if err != nil {
 		return nil, err
