@@ -39,6 +39,8 @@ type cellParser struct {
 	isParsedAlone    func(string) bool
 	isNetworkTherapy func(string) bool
 	parseECOG        func(string) ecogCell
+	// resolveVitalStatus returns a *review.Item as its error.
+	resolveVitalStatus func(string) (mapping.VitalStatus, error)
 	// parseDrugsOfType returns parseDrugs for a cancer type, in which an ambiguous acronym is an unknown drug.
 	parseDrugsOfType func(cancerType string) func(string) *drugCell
 	// The rows of a patient are usually adjacent and repeat the id and the findings.
@@ -119,6 +121,7 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 			return p.parseDrugs(text)
 		})
 	})
+	p.resolveVitalStatus = memoizeParser(terms.ResolveVitalStatus)
 	parseDiagnosis := p.parseDiagnosis
 	p.parseDiagnosis = func(text string) (notation.Diagnosis, error) {
 		terms.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(text), "")

@@ -36,6 +36,7 @@ const (
 	columnMergedInto
 	columnECOG
 	columnMorphology
+	columnVitalStatus
 	firstDayColumn
 	firstDateColumn = firstDayColumn + dateCount
 	columnCount     = firstDateColumn + dateCount

@@ -38,17 +38,11 @@ func addCollectedResources(collector *mcode.Collector, terms *mapping.Mapping, r
 		result.addNote("Patient/"+id, "a link or an equal record number merges the patient into another")
 	}
 	importer := chartImporter{terms, result, map[*mcode.Medication]bool{}}
-	unvisitedCount := 0
 	for chart := range export.Charts {
-		lostCount := result.lostCount
 		if err := importer.addChart(chart); err != nil {
 			return err
 		}
-		if !chart.HasEncounter {
-			unvisitedCount += result.lostCount - lostCount
-		}
 	}
-	result.checkAbsentVisits(unvisitedCount)
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
@@ -99,33 +98,6 @@ func TestPatientWithoutAResourceIsNotPresumedAlive(t *testing.T) {
 	result, err := readDocuments(t, fhir.NewDiseaseStatus("2020-11-01", "Stable disease"))
 	requireRegimens(t, result, err, "LUAD /1 cisplatin S?? []")
 	requireRemark(t, result.Notes, "Patient/"+fhir.PatientID, "lacks the Patient resource")
-}
-
-func TestExportWithoutEncountersHasNoSurvivalOfTheDeadOnly(t *testing.T) {
-	resources := []fhir.Object{fhir.NewPatient(fhir.PatientID).With("deceasedDateTime", "2020-05-01")}
-	for index := range minUnverifiedCount {
-		id := fmt.Sprint("p", index)
-		resources = append(resources, fhir.NewPatient(id))
-		for _, resource := range []fhir.Object{lungCancer, firstDose, response} {
-			resources = append(resources, resource.With("id", id).With("subject", fhir.Object{"reference": "Patient/" + id}))
-		}
-	}
-	var visits []fhir.Object
-	for index := range minUnverifiedCount {
-		visits = append(visits, fhir.Object{"resourceType": "Encounter", "status": "finished",
-			"subject": fhir.Object{"reference": fmt.Sprint("Patient/p", index)}, "period": fhir.Object{"start": "2020-04-01"}})
-	}
-	otherVisit := visits[0].With("subject", firstDose["subject"])
-	for _, test := range []struct {
-		visits        []fhir.Object
-		expectedCount int
-	}{{nil, 0}, {[]fhir.Object{otherVisit}, 0}, {visits, 1}} {
-		documents, expectedCount := slices.Concat(test.visits, resources), test.expectedCount
-		result, err := readDocuments(t, fhir.NewBundle(documents...))
-		if err != nil || NewReport(result).Endpoints[aliveIndex].CourseCount != expectedCount {
-			t.Errorf("got %+v and the error %v, expected %d courses of alive_12m", result, err, expectedCount)
-		}
-	}
 }
 
 func TestServerWarningIsReported(t *testing.T) {

@@ -20,6 +20,8 @@ type modelPatient struct {
 	courses                []modelCourse
 	lastDay                int
 	isDeceased             bool
+	// deathDelay is the time from lastDay, the last contact, to the death.
+	deathDelay int
 }
 
 type modelCourse struct {
@@ -106,7 +108,7 @@ func listCaseRows(random *rand.Rand, patients []modelPatient, formatDate func(da
 			biomarkers = "KRAS " + p.change
 		}
 		if p.isDeceased {
-			death = formatDate(p.lastDay)
+			death = formatDate(p.lastDay + p.deathDelay)
 		}
 		for _, c := range p.courses {
 			rows = append(rows, listCourseRows(random, c, func(regimen, setting string) []string {
@@ -129,7 +131,7 @@ func buildStudyFiles(random *rand.Rand, patients []modelPatient) map[string]stri
 	var patientRows, sampleRows, mutationRows, courseRows [][]string
 	for _, p := range patients {
 		status := map[bool]string{false: "0:LIVING", true: "1:DECEASED"}[p.isDeceased]
-		patientRows = append(patientRows, []string{p.id, "IV", status, fmt.Sprintf("%.2f", float64(p.lastDay)*12/365.25)})
+		patientRows = append(patientRows, []string{p.id, "IV", status, fmt.Sprintf("%.2f", float64(p.lastDay+p.deathDelay)*12/365.25)})
 		sampleRows = append(sampleRows, []string{p.id, p.id + "-T", p.cancerType})
 		mutationRows = append(mutationRows, []string{"BRAF", p.id + "-T", "p.V600E", "orientation"})
 		if p.change != "" {
@@ -157,7 +159,7 @@ func buildFHIRFiles(random *rand.Rand, patients []modelPatient) map[string]strin
 	for _, p := range patients {
 		person := fhir.NewPatient(p.id)
 		if p.isDeceased {
-			person = person.With("deceasedDateTime", formatModelDate(p.lastDay))
+			person = person.With("deceasedDateTime", formatModelDate(p.lastDay+p.deathDelay))
 		}
 		newCondition := func(day int, stage string) fhir.Object {
 			return fhir.NewCancer("", p.cancerType).With("onsetDateTime", formatModelDate(day)).With("stage", []fhir.Object{{"summary": fhir.Object{"text": stage}}})

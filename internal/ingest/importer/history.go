@@ -167,13 +167,14 @@ func (r *Result) addHistory(history *cancerHistory) error {
 			r.DefinitionDependentRowCount++
 			r.DependentTerms.AddDroppedCourse(r.definition, &course, course.UnreadGenes)
 		}
+		var followUpIndex int32
 		if dropReason == "" {
-			dropReason = r.completeCourse(&course, followUp, true)
+			followUpIndex, dropReason = r.completeCourse(&course, followUp)
 		}
 		if dropReason != "" {
 			r.addDropped(regimen.Location, dropReason)
 		} else {
-			r.addCourse(&course, func() string { return regimen.Location })
+			r.addCourse(&course, followUpIndex, func() string { return regimen.Location })
 		}
 	}
 	if len(r.Courses) > cohort.MaxCourseCount {

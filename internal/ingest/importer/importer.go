@@ -74,7 +74,8 @@ func Read(path string, options Options) (*Result, error) {
 	if err := result.CheckCutoff(); err != nil {
 		result.addNote("export", err.Error())
 	}
-	result.checkPresumedSuccesses()
+	result.checkAbsentDeaths()
+	result.checkFollowUp()
 	result.countPatients()
 	result.checkReviewLimits()
 	return result, nil

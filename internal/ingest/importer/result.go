@@ -88,18 +88,17 @@ type Result struct {
 	isLineAbsent bool
 	// hasValidCourse is set if a course was understood, even one without an outcome.
 	hasValidCourse bool
-	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.
-	presumedCounts [profile.EndpointCount]int
+	// hasDayOffsets is set for a table whose dates count from an origin per patient.
+	hasDayOffsets bool
+	followUps     followUpLog
 	// deathDependentCount is the number of courses that an omitted death would make a failure of no_next_treatment_6m.
 	deathDependentCount int
 	// datedCount is the number of courses with calendar dates, of which afterCutoffCount have a date long after the mapping's cutoff.
 	datedCount, afterCutoffCount int
-	// lostCount is the number of courses whose follow-up is too short for alive_12m.
-	lostCount            int
-	hasRecordedDeath     bool
-	isEndpointUnrecorded [profile.EndpointCount]bool
-	therapyMasks         map[string]uint64
-	drugSet              drugSet
+	hasRecordedDeath             bool
+	isEndpointUnrecorded         [profile.EndpointCount]bool
+	therapyMasks                 map[string]uint64
+	drugSet                      drugSet
 	// unresolvedCells lists the cells with a required review item. They become errors above the limit, and otherwise notes.
 	unresolvedCells []Remark
 	reviewErr       error
@@ -126,8 +125,9 @@ func (r *Result) CheckImportable() error {
 	return fmt.Errorf("the export holds no usable course: %d dropped, such as %s (%s)", len(r.Dropped), r.Dropped[0].Location, r.Dropped[0].Reason)
 }
 
-// addCourse stores course, and reports it if it counts for no therapy.
-func (r *Result) addCourse(course *cohort.Course, getLocation func() string) {
+// addCourse stores course, and reports it if it counts for no therapy. followUpIndex is the result of completeCourse.
+func (r *Result) addCourse(course *cohort.Course, followUpIndex int32, getLocation func() string) {
+	r.followUps.setCourseIndex(followUpIndex, len(r.Courses))
 	r.Courses = append(r.Courses, *course)
 	if r.resolveTherapies(course) == 0 {
 		r.addDropped(getLocation(), reasonOtherDrug)

@@ -46,6 +46,8 @@ type tableRow struct {
 	// dates is nil in a table without a start column.
 	dates  *dateCells
 	number int32
+	// followUpIndex is the result of completeCourse.
+	followUpIndex int32
 	// statedLine is the line column's value, which course.Line caps.
 	statedLine                int32
 	isProgression, isAdjuvant bool
@@ -62,6 +64,7 @@ type tableRow struct {
 	statesTreatment bool
 	// hasUnknownDeath is set if the cell of the death has the word "unknown".
 	hasUnknownDeath bool
+	vitalStatus     mapping.VitalStatus
 }
 
 func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
@@ -72,6 +75,7 @@ func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount i
 		t.defaults[column] = terms.Defaults[mapping.ColumnNames[column]]
 	}
 	result.ColumnUsage.ValueCounts = map[string]int{}
+	result.hasDayOffsets = !t.dates.isCalendar()
 	t.checkDateColumns()
 	return t
 }
@@ -88,8 +92,8 @@ func (t *courseTable) checkDateColumns() {
 				t.result.addError(location, fmt.Sprintf("days and calendar dates are mixed: beside %s, expected %s", t.dates.getColumnName(dateStart), t.dates.getColumnName(kind)))
 			}
 		}
-		if !t.columns.hasDate(dateDeath) {
-			t.result.addNote(location, fmt.Sprintf("alive_12m needs the column %s", t.dates.getColumnName(dateDeath)))
+		if !t.columns.hasDate(dateDeath) && !t.columns[columnVitalStatus] {
+			t.result.addNote(location, fmt.Sprintf("alive_12m needs the column %s or vital_status", t.dates.getColumnName(dateDeath)))
 			t.result.isEndpointUnrecorded[aliveIndex] = true
 		}
 	}
@@ -157,6 +161,7 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 	}
 	t.countValues(row, fields)
 	t.parseSubject(row, fields)
+	t.parseVitalStatus(row, fields[columnVitalStatus])
 	t.parseGivenElsewhere(row, fields[columnGivenElsewhere])
 	t.parseTreatment(row, fields)
 	t.parseLineOfTherapy(row, fields[columnLine])

@@ -61,7 +61,7 @@ func (t *courseTable) addCourses() error {
 		}
 		switch row.dropReason {
 		case "":
-			t.result.addCourse(row.course, func() string { return t.getLocation(int(row.number)) })
+			t.result.addCourse(row.course, row.followUpIndex, func() string { return t.getLocation(int(row.number)) })
 		case reasonInvalidRow: // It is in Result.Errors.
 		default:
 			t.result.addDropped(t.getLocation(int(row.number)), row.dropReason)
@@ -120,6 +120,11 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 		latestDeath = timeline.SelectLater(latestDeath, rows[index].followUp.Death)
 		death, lastContact = timeline.SelectEarlier(death, rows[index].followUp.Death), timeline.SelectLater(lastContact, rows[index].followUp.LastContact)
 	}
+	if isDated && t.columns[columnVitalStatus] {
+		var isUndated bool
+		death, isUndated = t.applyVitalStatus(rows, death, lastContact)
+		hasMistypedDeath = hasMistypedDeath || isUndated
+	}
 	t.result.hasRecordedDeath = t.result.hasRecordedDeath || death.IsKnown
 	// Day offsets can count from each row's own start.
 	hasConflictingDeaths := t.dates.isCalendar() && death.IsBefore(latestDeath)
@@ -137,7 +142,7 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 			row.followUp = timeline.FollowUp{}
 		}
 		if row.dropReason == "" {
-			row.dropReason = t.result.completeCourse(row.course, row.followUp, t.dates.isCalendar())
+			row.followUpIndex, row.dropReason = t.result.completeCourse(row.course, row.followUp)
 		}
 	}
 	sortCoursesOfOneLine(rows)
@@ -162,12 +167,15 @@ func sortCoursesOfOneLine(rows []datedRow) {
 			continue
 		}
 		var courses []cohort.Course
-		var numbers []int32
+		var sortedRows []tableRow
 		for _, row := range slices.SortedStableFunc(slices.Values(slots), compareRows) {
-			courses, numbers = append(courses, *row.course), append(numbers, row.number)
+			courses = append(courses, *row.course)
+			sortedRows = append(sortedRows, *row.tableRow)
 		}
 		for index, slot := range slots {
-			*slot.course, slot.number = courses[index], numbers[index]
+			*slot.course = courses[index]
+			slot.number = sortedRows[index].number
+			slot.followUpIndex = sortedRows[index].followUpIndex
 		}
 	}
 }

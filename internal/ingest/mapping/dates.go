@@ -19,6 +19,8 @@ type Dates struct {
 	AreShifted bool `toml:"shifted"`
 	// AreDeathsComplete confirms that every death is recorded, also after the last contact.
 	AreDeathsComplete Declaration `toml:"deaths_complete"`
+	// Contacts says which contacts the export records. It is empty if the operator has not declared that.
+	Contacts timeline.ContactSource `toml:"contacts"`
 }
 
 // maxShiftDayCount is how far into the future a shifted date can lie. Placeholders such as 2999 lie beyond it.
@@ -48,6 +50,24 @@ func (d *Dates) normalizeOrder() error {
 		}
 	}
 	return fmt.Errorf("[dates] order is %q, expected %q, %q or %q", d.Order, timeline.DayFirst, timeline.MonthFirst, timeline.YearFirst)
+}
+
+// ContactSourceValues describes the valid values of Dates.Contacts.
+const ContactSourceValues = `"treatments" if the contacts end with the last dose, "visits" if every visit is one, ` +
+	`or "follow-up" for a registry that follows up every patient`
+
+func (d *Dates) normalizeContacts() error {
+	switch value := Fold(string(d.Contacts)); value {
+	case "", "unknown":
+		d.Contacts = ""
+	case Fold(string(timeline.ContactsAreFollowUp)):
+		d.Contacts = timeline.ContactsAreFollowUp
+	case string(timeline.ContactsAreTreatments), string(timeline.ContactsAreVisits):
+		d.Contacts = timeline.ContactSource(value)
+	default:
+		return fmt.Errorf("[dates] contacts is %.128q, expected %s", d.Contacts, ContactSourceValues)
+	}
+	return nil
 }
 
 // Declaration is a TOML boolean that can also be a string, as the value of a review item is.

@@ -32,6 +32,7 @@ const (
 
 // ColumnNames lists the columns of the case file format.
 var ColumnNames = [...]string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers", "setting", "regimen", "given_elsewhere", "merged_into", "ecog", "morphology",
+	"vital_status",
 	"start_day", "next_treatment_day", "death_day", "last_contact_day", "report_day", "end_day", "birth_day",
 	"start_date", "next_treatment_date", "death_date", "last_contact_date", "report_date", "end_date", "birth_date"}
 
@@ -140,6 +141,7 @@ func Parse(input io.Reader, definition *definition.Definition) (*Mapping, error)
 		normalizeColumnKeys("defaults", &m.Defaults, []string{"cancer_type", "stage", "line", "therapy", "setting", "regimen"}),
 		normalizeTable("drugs", &m.Drugs, foldTerm, m.normalizeDrugValue),
 		m.Dates.normalizeOrder(),
+		m.Dates.normalizeContacts(),
 		normalizeTable("diagnoses", &m.Diagnoses, foldTerm, acceptKeywords(func(text string) (string, error) { return notation.NormalizeCancerType(definition.Vocabulary, text) }, Ignore)),
 		normalizeTable("outcomes", &m.Outcomes, foldTerm, normalizeOutcome),
 		normalizeTable("settings", &m.Settings, foldTerm, normalizeSetting))

@@ -66,7 +66,8 @@ var (
 	// Warnings says whether a warning of a FHIR server means that its export lacks a record of a cancer.
 	Warnings = newKeywordTable("warnings", WarningHarmless, "incomplete")
 
-	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG, Warnings, Codes}
+	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG, Warnings, Codes,
+		VitalStatuses}
 )
 
 func newKeywordTable(name string, keywords ...string) *Table {

@@ -66,8 +66,7 @@ type Chart struct {
 	// Exclusion says why the chart holds no facts, as for a test patient, or is empty.
 	Exclusion string
 	// HasPatient is false without a Patient resource. It is then unknown whether the patient has died.
-	HasPatient   bool
-	HasEncounter bool
+	HasPatient bool
 	// Death can be unknown although IsDeceased is true.
 	IsDeceased          bool
 	Death, LastContact  timeline.Date
@@ -92,10 +91,9 @@ type Chart struct {
 
 // chartSource holds what a Collector has of one person. patient is nil without a Patient resource.
 type chartSource struct {
-	patient      *patient
-	records      []*record
-	contactDate  string
-	hasEncounter bool
+	patient     *patient
+	records     []*record
+	contactDate string
 	// hospitalDeath is the result of readHospitalDeath.
 	hospitalDeath *string
 }
@@ -129,7 +127,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	}
 	b := &chartBuilder{
 		Collector: c, Chart: &Chart{
-			PatientID: patientID, HasPatient: source.patient != nil, HasEncounter: source.hasEncounter, LastContact: toRange(source.contactDate),
+			PatientID: patientID, HasPatient: source.patient != nil, LastContact: toRange(source.contactDate),
 			cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]otherCondition{},
 		},
 		exclusionsByKey: map[string]string{}, isPathogenicByKey: map[string]bool{}, isAmbiguousByKey: map[string]bool{},

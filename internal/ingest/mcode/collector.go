@@ -40,12 +40,11 @@ type Collector struct {
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.
 	records map[string]*record
 	// orderedRecords holds the same records in order of allocation, which is the fastest to scan.
-	orderedRecords  []*record
-	patients        map[string]*patient // by id
-	keysByURL       map[string]string   // a bundle entry's fullUrl to its key
-	contactDates    map[string]string   // each unresolved subject to the last day on which it was seen, or ""
-	visitedSubjects map[string]bool     // the unresolved subjects of the Encounters
-	hospitalDeaths  map[string]*string  // the result of readHospitalDeath, by unresolved subject
+	orderedRecords []*record
+	patients       map[string]*patient // by id
+	keysByURL      map[string]string   // a bundle entry's fullUrl to its key
+	contactDates   map[string]string   // each unresolved subject to the last day on which it was seen, or ""
+	hospitalDeaths map[string]*string  // the result of readHospitalDeath, by unresolved subject
 	// copies holds the pairs of records with one key whose references differ. They can be compared only once all references resolve.
 	copies         [][2]record
 	inventory      inventory
@@ -64,8 +63,8 @@ func NewCollector(m *mapping.Mapping) *Collector {
 		mapping: m, latestDay: m.Dates.GetLatestDay(timeline.NewCalendarDay(time.Now())),
 		medications: map[storedTerm]*Medication{}, mixtures: map[storedTerm]*Medication{},
 		records: map[string]*record{}, patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
-		visitedSubjects: map[string]bool{}, hospitalDeaths: map[string]*string{},
-		inventory: inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
+		hospitalDeaths: map[string]*string{},
+		inventory:      inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
 	}
 }
 
@@ -146,9 +145,6 @@ func (c *Collector) addEntry(item entry) error {
 		c.contactDates[item.contactSubject] = item.contactDate
 	} else if _, isKnown := c.contactDates[item.contactSubject]; !isKnown && item.contactSubject != "" {
 		c.contactDates[item.contactSubject] = ""
-	}
-	if item.resourceType == "Encounter" && item.contactDate != "" {
-		c.visitedSubjects[item.contactSubject] = true
 	}
 	if item.hospitalDeath != nil {
 		c.hospitalDeaths[item.contactSubject] = item.hospitalDeath
@@ -284,7 +280,7 @@ func (c *Collector) TakeExport() (*Export, error) {
 	}
 	for subject, date := range c.contactDates {
 		if source := sources[findPatientID(subject)]; source != nil {
-			source.contactDate, source.hasEncounter = max(source.contactDate, date), source.hasEncounter || c.visitedSubjects[subject]
+			source.contactDate = max(source.contactDate, date)
 			source.hospitalDeath = cmp.Or(source.hospitalDeath, c.hospitalDeaths[subject])
 		} else if subject != "" {
 			export.OtherSubjectIDs = append(export.OtherSubjectIDs, findPatientID(subject))

@@ -76,9 +76,8 @@ func (f *FollowUp) DecideAlive() LandmarkResult {
 	return f.decideAtLandmark(aliveLandmark, f.narrowDeath())
 }
 
-// IsLostEarly reports whether the last contact precedes half the landmark of alive_12m, which itself precedes the cutoff.
-func (f *FollowUp) IsLostEarly() bool {
-	return f.LastContact.IsBefore(f.Start.AddDays(aliveLandmark/2)) && !f.Cutoff.IsBefore(f.Start.AddDays(aliveLandmark))
+func (f *FollowUp) hasLateReport() bool {
+	return f.Report.IsKnown && !f.Report.IsAtOrBefore(f.Start.AddDays(maxReportDelay))
 }
 
 // narrowDeath removes the days before the last contact from a partial date of death.
@@ -97,7 +96,7 @@ func (f *FollowUp) narrowDeath() Date {
 func (f *FollowUp) decideAtLandmark(dayCount int32, event Date) LandmarkResult {
 	landmark := f.Start.AddDays(dayCount)
 	switch {
-	case f.Report.IsKnown && !f.Report.IsAtOrBefore(f.Start.AddDays(maxReportDelay)),
+	case f.hasLateReport(),
 		f.Cutoff.IsKnown && !landmark.IsAtOrBefore(f.Cutoff),
 		event.IsBefore(f.Start):
 		return Undecided

@@ -1,0 +1,52 @@
+# Incomplete follow-up
+
+## Problem
+
+A prescribing system has no contact after the last dose, and gets its deaths from a register. The landmark rules dropped its survivors
+and counted every death. Four such sites suggested a therapy with 52% survival over one with 72%. Two checks existed, each for one sample:
+FHIR patients without any Encounter, and a share of presumed successes in the whole export. The second also withheld complete calendar exports with few years of accrual.
+
+## Options
+
+| option | result |
+|---|---|
+| count a death only within 90 days of a contact | Right if patients leave at random. A last dose is informative, so it is used only after the declaration `"visits"` or `"follow-up"`. |
+| infer a register from late deaths, and extend the survivors | A partial linkage looks the same, and would then overstate survival. Late deaths only tighten the limit. |
+| withhold only the affected therapy | The other therapy then leads alone. The endpoint is withheld for the whole export. |
+| require a declaration from every export | Every released mapping would lose its endpoints. |
+| recount the short follow-ups under each open explanation, per group (chosen) | One table of counts per explanation serves both binary endpoints and the life table. |
+
+## Day offsets
+
+The first version recounted every short follow-up of an export without a calendar as lost. The largest distance of any group, after the allowance for chance:
+
+| records | survivors lost: `alive_12m`; life table | deaths unrecorded: `alive_12m` |
+|---|---|---|
+| TCGA, 157 sites | 8 points; 36 | 71 |
+| MSK-CHORD as 20 sites (Jee et al., Nature 2024) | 7; 12 | 27 |
+| MSK-CHORD as one site | 18 | 41 |
+
+CHORD's were new drugs such as elacestrant, whose patients are not lost. No limit separated them from a loss that reverses a ranking.
+Recent starts fill both halves of an interval alike, and a last dose does not, so the check for offsets uses the excess of the first half.
+With it, no site of TCGA, of CHORD (also as one site) or of 30 from `oncopool synth` loses an endpoint to these checks.
+For unrecorded deaths no such signal exists, so offsets keep the earlier rule of 15% and 100 courses.
+
+## Limits of 5, 10 and 25 points
+
+They are judgments and were not fitted. An answer treats 2 points as equal, and ordinary loss of 5% with 40% deaths moves a rate by 2.
+The share of lost courses is taken at the lower end of its Wilson interval, at 3 standard errors for a group and 1 for the whole export.
+Otherwise one of a large hospital's hundreds of regimens would withhold everything by chance.
+
+A wrong guess: that late deaths could be counted once for the export. A therapy of 30 courses among 2,000 then went unnoticed, so they are counted per group.
+With day offsets, those 30 courses are still below the allowance for chance, and 80 are found.
+
+## The export's end
+
+Extending a survivor needs the register's last day, which an unattended refresh should not have to declare each month. The latest deaths are a lower bound,
+but are known only after the last row. A second pass would double the time. So survivors are extended to today, and the check then removes each outcome
+whose landmark follows that bound. The same step serves a group of recent starts. It needs 20 bytes per course until the end of the read.
+
+## Simulation
+
+`TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause` exports 1,000 patients with known deaths in seven ways and four formats. With calendar dates, all six incomplete
+exports are withheld with their cause, and the four that a declaration describes then come within 3 points of the true rates. With offsets, each is withheld or within 10 points.
