@@ -23,7 +23,7 @@ func TestRowGetsItsHistoryAndECOG(t *testing.T) {
 		{CancerType: "PRAD", PriorTherapies: "ADT + docetaxel"}:                          "after docetaxel",
 		{CancerType: "PRAD", PriorTherapies: "leuprolide + abiraterone + prednisone"}:    "after abiraterone",
 		{CancerType: "COAD", Line: "1", PriorTherapies: "CAPOX"}:                         "line 1",
-		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "1"}:              "after oxaliplatin",
+		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "1"}:              "line 2, ECOG 0-1",
 		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "PS 3"}:           "line 2, ECOG 2+",
 		{CancerType: "COAD", Findings: "KRAS G12D; ECOG 0"}:                              "KRAS:G12D, ECOG 0-1",
 		{CancerType: "COAD", Findings: "KRAS G12D; ECOG PS 0-1"}:                         "KRAS:G12D, ECOG 0-1",
@@ -72,9 +72,9 @@ func TestRowKeepsWhatTheRulesRead(t *testing.T) {
 	}
 }
 
-// Packets match either the earlier therapy or the line, so the answer also ranks therapies that were given only in later lines.
-func TestKnownIssueProposedHistoryReplacesTheStatedLine(t *testing.T) {
+// Packets match either the earlier therapy or the line. Without the line, an answer would rank the therapies of later lines.
+func TestProposedHistoryKeepsTheStatedLine(t *testing.T) {
 	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }, RefinesProfiles: true}
 	result := parser.ParseRow(Row{CancerType: "COAD", Findings: "KRAS G13D", Stage: "IV", Line: "2", PriorTherapies: "FOLFOX + bevacizumab"})
-	require.KnownIssue(t, result.Profile.Line, 2, 0)
+	require.Equal(t, result.Profile.Line, 2)
 }

@@ -11,7 +11,7 @@ import (
 func TestRegimenListSendsNoNameAndSurvivesAReload(t *testing.T) {
 	c, b := openRegimenNetwork(t, "board")
 	b.readListText("Label,Cancer type,Line,ECOG PS,Prior therapies\n" +
-		"=SECRET,COAD,2,0,FOLFOX + bevacizumab\nB,PAAD,1,SECRET,\nC,COAD,2,1,FOLFOX then SECRET\n")
+		"=SECRET,COAD,,0,FOLFOX + bevacizumab\nB,PAAD,1,SECRET,\nC,COAD,2,1,FOLFOX then SECRET\n")
 	b.waitForText("#board-status", "Not understood: 2 of 3")
 	b.click("#board-ask")
 	b.waitForText("#board-status", "1 of 3 patients answered")

@@ -18,10 +18,10 @@ func openRegimenNetwork(t *testing.T, route string) (*testCoordinator, *tab) {
 }
 
 func TestFormLeadsWithRegimensAfterTheLatestTherapy(t *testing.T) {
-	c, b := openRegimenNetwork(t, "cancer_type=LUAD&biomarker=EGFR:L858R&stage=IV&line=2&ecog=1")
-	b.waitForText(".criteria", "line 2 · ECOG 0-1")
+	c, b := openRegimenNetwork(t, "cancer_type=LUAD&biomarker=EGFR:L858R&stage=IV&ecog=1")
+	b.waitForText(".criteria", "stage IV · ECOG 0-1")
 	b.fillInput("#prior-therapy", "erlotinib; Tagrisso")
-	b.waitForText("#interpretation", "stage IV · after osimertinib", "Not matched: ecog 0-1, line 2")
+	b.waitForText("#interpretation", "stage IV · after osimertinib", "Not matched: ecog 0-1")
 	b.submitForm()
 	b.waitForText("#answer", "after osimertinib", "Platinum + pemetrexed is suggested", "prior therapies: Erlotinib")
 	b.saveScreenshot("regimens")
@@ -36,12 +36,12 @@ func TestFormLeadsWithRegimensAfterTheLatestTherapy(t *testing.T) {
 	reopened.waitForText("#interpretation", "after osimertinib")
 	reopened.evaluate(`document.querySelector("#after").value = ""`)
 	reopened.fillInput("#after", "any")
-	reopened.waitForText("#interpretation", "stage IV · line 2 · ECOG 0-1")
+	reopened.waitForText("#interpretation", "stage IV · ECOG 0-1")
 }
 
 func TestBoardListTakesHistoryAndECOG(t *testing.T) {
 	c, b := openRegimenNetwork(t, "board")
-	b.askList("Label,Cancer type,Line,ECOG PS,Prior therapies\nA,PAAD,1,2,\nB,COAD,2,0,FOLFOX + bevacizumab\n")
+	b.askList("Label,Cancer type,Line,ECOG PS,Prior therapies\nA,PAAD,1,2,\nB,COAD,,0,FOLFOX + bevacizumab\n")
 	b.waitForText(".board-results", "line 1 · ECOG 2+", "FOLFIRINOX is suggested", "after oxaliplatin")
 	for _, query := range c.listQueries() {
 		if !strings.HasSuffix(query.Profile.Key(), "|level=regimen") {

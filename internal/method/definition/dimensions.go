@@ -66,10 +66,11 @@ func (d *Definition) listAnticancerDrugs(text string) (drugs []drug.Drug) {
 	return drugs
 }
 
-// ProposeAfter returns a value of After for the canonical profile p, or "". priorTherapies holds its prior therapies
+// ProposeAfter returns a value of After for the canonical profile p, or "". It proposes none in place of a stated line,
+// which has more comparable patients. priorTherapies holds the prior therapies of p
 // as they were written, the latest one last.
 func (d *Definition) ProposeAfter(p profile.Profile, priorTherapies []string) string {
-	if p.Line == 1 { // the prior therapies were adjuvant
+	if p.Line != 0 {
 		return ""
 	}
 	for _, text := range slices.Backward(priorTherapies) {

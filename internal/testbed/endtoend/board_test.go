@@ -44,7 +44,7 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 	s.RequireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
 
 	// By default, a list is asked by regimen after its latest therapy, and by class too.
-	s.WriteFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,2,erlotinib\n")
+	s.WriteFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,,erlotinib\n")
 	export = s.Run("query --file board.csv --csv --query-id tuesday" + connection)
 	records = require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
 	relaxed, read := records[1][6], s.Run("get tuesday-2 --all"+connection)
