@@ -2,7 +2,7 @@
 # Checks that pooling and answers are bit-identical on amd64 without and with FMA, and on arm64,
 # and that both verifiers reproduce the generated answers of every method version and reject altered ones.
 # The arm64 run needs qemu-aarch64 (Debian package qemu-user) and is skipped, with a message, without it.
-# So is the recomputation by tools/verify_answer.py without Python 3.11 or later.
+# So is the recomputation by tools/verify_answer.py without Python 3.10 or later.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -49,11 +49,11 @@ answers=("$documents"/*.answer.json)
 printf '%s\n' "${answers[@]%.answer.json}" | xargs -P "$(nproc)" -I {} "$oncopool" verify --answer {}.answer.json --packets {}.packets.json >/dev/null
 echo "oncopool verify reproduced ${#answers[@]} answers"
 
-if python3 -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null; then
+if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
   python3 -B tools/verify_answer.py "$documents"
   python3 -B tools/check_tampering.py "$oncopool" "$documents"
 else
-  echo "SKIPPED tools/verify_answer.py: Python 3.11 or later is not installed"
+  echo "SKIPPED tools/verify_answer.py: Python 3.10 or later is not installed"
 fi
 
 if command -v qemu-aarch64 >/dev/null; then

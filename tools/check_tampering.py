@@ -3,7 +3,6 @@
     check_tampering.py ONCOPOOL DIRECTORY        (written by ONCOPOOL evaluate --write-documents)
 
 An altered packets document gets valid std_error values and a matching packets_sha256, so that neither is the cause of its rejection.
-The documents in DIRECTORY have drawn standings, so those of the clinical rules come from standing_cases.py.
 """
 
 import hashlib
@@ -21,11 +20,9 @@ from typing import Any
 
 from answer_verifier.document import JsonObject, render_json
 from answer_verifier.validation import compute_std_errors
-from standing_cases import STANDING_MEMBERS, build_honest_document, render_pair
 from verify_answer import ANSWER_BUILDERS, DOCUMENT_ERRORS, list_pairs, verify_answer
 
 SAMPLING_INTERVAL = 53
-PROFILE_COUNT = 1500
 COPY_SUFFIX = " (copy)"
 
 
@@ -136,26 +133,6 @@ def count_agreements(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
     return counts
 
 
-def count_standing_checks(executable: str, seed: int) -> Counter[str]:
-    """Exit unless both verifiers accept the standings that Python gives a drawn profile. For some seeds, both must reject each alteration."""
-    document = build_honest_document(seed)
-    if len(list_accepting_verifiers(executable, *render_pair(document))) != 2:
-        sys.exit(f"seed {seed}: the verifiers apply the clinical rules differently to {document['profile']}")
-    counts = Counter(["accepted"])
-    if seed % SAMPLING_INTERVAL != 0:
-        return counts
-    alterations = [(name, value) for name in STANDING_MEMBERS if name in document for value in generate_alterations(document[name])]
-    other_standing = "failed" if document["standings"][0] == "eligible" else "eligible"
-    alterations += [("standings", [other_standing, *document["standings"][1:]]), ("rules_version", "9999")]
-    alterations += [("assessments", [document["assessments"][0] | {"objection": "it is altered"}, *document["assessments"][1:]])]
-    for name, value in alterations:
-        with suppress(*DOCUMENT_ERRORS):  # An alteration that gives no answer needs no rules to be rejected.
-            if verifiers := list_accepting_verifiers(executable, *render_pair(document | {name: value})):
-                sys.exit(f"seed {seed}: {' and '.join(verifiers)} accepted {name} {value} for {document['profile']}")
-            counts[name] += 1
-    return counts
-
-
 def main() -> int:
     executable, directory = sys.argv[1:]
     pairs = list_pairs(Path(directory))
@@ -163,11 +140,6 @@ def main() -> int:
         agreement_counts = sum(executor.map(partial(count_agreements, executable), select_varied_pairs(pairs)), Counter[str]())
         print(f"altered packets with their own answers, on which the verifiers agree: {dict(agreement_counts)}")
         rejection_counts = sum(executor.map(partial(count_rejections, executable), pairs[::SAMPLING_INTERVAL]), Counter[str]())
-        standing_counts = sum(executor.map(partial(count_standing_checks, executable), range(PROFILE_COUNT)), Counter[str]())
-    print(f"standings of the clinical rules, and their rejected alterations: {dict(standing_counts)}")
-    if not standing_counts.keys() >= set(STANDING_MEMBERS):
-        print(f"expected an alteration of each of {STANDING_MEMBERS}", file=sys.stderr)
-        return 1
     print(f"altered documents, all rejected: {dict(rejection_counts)}")
     if len(agreement_counts) != 2:
         print("expected both valid and invalid alterations of the packets", file=sys.stderr)

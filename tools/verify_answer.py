@@ -4,21 +4,18 @@
     verify_answer.py ANSWER.json PACKETS.json
     verify_answer.py DIRECTORY        (of NAME.answer.json and NAME.packets.json pairs)
 
-Exits with 0 only if every answer is reproduced byte for byte, apart from whitespace between JSON tokens,
-and no answer under this release's rules and built-in definition has other standings or warnings than those give.
+Exits with 0 only if every answer is reproduced byte for byte, apart from whitespace between JSON tokens.
+The standings and warnings of the clinical rules are inputs here. oncopool verify checks them.
 """
 
 import hashlib
 import json
 import sys
-from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
 from pathlib import Path
 
 from answer_verifier import version1, version2
-from answer_verifier.clinical.guidance import check_standings
-from answer_verifier.clinical.sources import RulesUnavailableError
 from answer_verifier.document import JsonObject, render_json
 from answer_verifier.validation import check_document, check_notes_are_used, remove_whitespace
 from answer_verifier.version4 import answer as version4
@@ -40,20 +37,11 @@ def recompute_answer(packets_bytes: bytes) -> JsonObject:
     return answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
 
 
-def verify_standings(packets_bytes: bytes) -> str:
-    """Return the line that says whether the clinical rules were applied again. Raise ValueError if they give another result."""
-    try:
-        check_standings(json.loads(packets_bytes), recompute_answer(packets_bytes))
-    except RulesUnavailableError as error:
-        return f"not checked: the clinical standings, because {error}"
-    return "verified: the clinical rules give the standings and warnings"
-
-
-def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> str:
-    """Return the line on the clinical rules. Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
+def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> None:
+    """Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
     expected = recompute_answer(packets_bytes)
     if remove_whitespace(answer_bytes) == render_json(expected).encode():
-        return verify_standings(packets_bytes)
+        return
     actual = json.loads(answer_bytes)
     differences = [
         f"{key} is {json.dumps(actual.get(key))}, expected {json.dumps(expected.get(key))}"
@@ -69,13 +57,14 @@ def list_pairs(directory: Path) -> list[tuple[Path, Path]]:
     return [(directory / f"{name}.answer.json", directory / f"{name}.packets.json") for name in sorted(names)]
 
 
-def verify_files(answer_path: Path, packets_path: Path) -> str | None:
-    """Return the result of verify_answer. If it fails, print the cause and return None."""
+def verify_files(answer_path: Path, packets_path: Path) -> bool:
+    """Return whether verify_answer accepts the files. Print the cause if it does not."""
     try:
-        return verify_answer(answer_path.read_bytes(), packets_path.read_bytes())
+        verify_answer(answer_path.read_bytes(), packets_path.read_bytes())
     except (OSError, *DOCUMENT_ERRORS) as error:
         print(f"{answer_path}: {type(error).__name__}: {error}", file=sys.stderr)
-        return None
+        return False
+    return True
 
 
 def main() -> int:
@@ -88,11 +77,9 @@ def main() -> int:
         print(f"{paths[0]}: expected a directory of NAME.answer.json and NAME.packets.json files", file=sys.stderr)
         return 2
     with ProcessPoolExecutor(1 if len(pairs) == 1 else None) as executor:
-        result_counts = Counter(executor.map(verify_files, *zip(*pairs)))
-    failure_count = result_counts.pop(None, 0)
+        failure_count = list(executor.map(verify_files, *zip(*pairs))).count(False)
     print(f"{len(pairs) - failure_count} of {len(pairs)} answers reproduced byte for byte")
-    for rules_result, count in result_counts.items():
-        print(rules_result if len(pairs) == 1 else f"{rules_result} ({count} answers)")
+    print("not checked: the clinical standings, which oncopool verify checks")
     return 1 if failure_count else 0
 
 

@@ -1,1 +1,0 @@
-"""The clinical rules under the built-in definition. docs/clinical-rules.md describes them, and the modules follow internal/method/eligibility."""
