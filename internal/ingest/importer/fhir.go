@@ -33,6 +33,7 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 		return err
 	}
 	collector := mcode.NewCollector(terms)
+	collector.UnreadCodes = &result.Review
 	countsByFileName := map[string]mcode.ResourceCounts{}
 	for _, path := range paths {
 		name, _ := filepath.Rel(root, path) // path is root or below it
@@ -71,7 +72,11 @@ func formatFileName(name string) string {
 
 // addServerWarnings reports what a server says about its own export.
 func (r *Result) addServerWarnings(collector *mcode.Collector) {
-	for _, resourceType := range collector.ListAbsentTypes() {
+	requestedTypes, omittedTypes := collector.ListAbsentTypes()
+	for _, resourceType := range omittedTypes {
+		r.addNote(resourceType, "the export was requested without "+resourceType+"; add it to _type")
+	}
+	for _, resourceType := range requestedTypes {
 		r.addNote(resourceType, "the export was requested with "+resourceType+", and has none; check that the token's scope covers the type")
 	}
 	for _, warning := range collector.ListServerWarnings() {

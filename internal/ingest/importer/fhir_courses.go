@@ -23,8 +23,9 @@ type chartImporter struct {
 }
 
 func addCollectedResources(collector *mcode.Collector, terms *mapping.Mapping, result *Result) error {
-	for _, resourceType := range collector.ListUnreadTypes() {
-		result.addNote(resourceType, "the resource type is not read")
+	for _, entry := range collector.ListUnreadTypes() {
+		result.addNote(entry.FirstLocation, "the resource type is not read")
+		result.Review.AddOccurrences(&entry.Item, entry.FirstLocation, "", entry.OccurrenceCount)
 	}
 	export, err := collector.TakeExport()
 	if err != nil {
@@ -154,7 +155,37 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 	}
 	history.findings, history.unreadResults = chart.ListFindings(cancer), i.listUnreadResults(chart, cancer)
 	history.setRelapses(chart.ListRelapseDates(cancer))
+	i.checkUnreadDeath(history, chart.LatestUnread)
 	return history
+}
+
+// checkUnreadDeath counts the patient as alive only until the last contact if unread follows it within the longest
+// landmark of a treatment.
+func (i chartImporter) checkUnreadDeath(history *cancerHistory, unread mcode.UnreadRecord) {
+	const landmarkDayCount = 365
+	if unread.Item == nil || history.death.IsKnown || history.isDeathUndated {
+		return
+	}
+	lastContact := history.lastContact
+	var lastStart timeline.Date
+	for _, administration := range history.administrations {
+		lastStart = timeline.SelectLater(lastStart, administration.Start)
+		if !administration.IsOrder {
+			lastContact = timeline.SelectLater(lastContact, administration.Start)
+			lastContact = timeline.SelectLater(lastContact, administration.End)
+		}
+	}
+	for _, assessment := range history.assessments {
+		lastContact = timeline.SelectLater(lastContact, assessment.Date)
+	}
+	if unread.Day.IsAtOrBefore(lastContact) || lastStart.AddDays(landmarkDayCount).IsAtOrBefore(lastContact) {
+		return
+	}
+	location := "Patient/" + history.patientID
+	history.isDeathUndated = true
+	i.result.Review.AddOccurrences(unread.Item, location, history.patientID, 0)
+	i.result.addNote(location, "an unread Observation follows the last contact and can be a death, "+
+		"so the patient counts as alive only until that contact")
 }
 
 // listUnreadResults returns the value of cancerHistory.unreadResults for cancer, in any order.
@@ -213,6 +244,11 @@ func (i chartImporter) addDose(history *cancerHistory, chart *mcode.Chart, dose 
 	case len(dose.Cancers) > 1:
 		administration.DropReason = "the patient has several primary cancers, and neither the reason nor the date names one"
 		administration.Start.Last += unattributedRangeDayCount
+	case dose.Medication.IsUnnamed():
+		administration.DropReason = "the export names no drug of the therapy"
+		if dose.MayContinue {
+			administration.Start.Last += unattributedRangeDayCount
+		}
 	case dose.HasUnresolvedReason:
 		administration.DropReason = "the reason or the source of the medication is not understood"
 		administration.Start.Last += unattributedRangeDayCount

@@ -18,8 +18,8 @@ const ordinaryCourse = "LUAD IV/1 osimertinib S?? [ALK:negative CD274:high EGFR:
 func TestUnknownWordInAFHIRExportIsReportedOrChangesNothing(t *testing.T) {
 	original, err := readResources(t, fhir.ListOrdinaryResources()...)
 	requireRegimens(t, original, err, ordinaryCourse)
-	if entries := original.Review.ListEntries(); len(entries) > 0 {
-		t.Fatalf("the ordinary export has the review items %+v", entries)
+	if entries := original.Review.ListEntries(); len(entries) != 1 || entries[0].Key != "Urine culture: No growth" {
+		t.Fatalf("the ordinary export has the review items %+v, expected only its unread code", entries)
 	}
 	for seed := range uint64(3) {
 		for _, mutation := range fhir.ListMutations(rand.New(rand.NewPCG(seed, 1))) {
@@ -27,10 +27,10 @@ func TestUnknownWordInAFHIRExportIsReportedOrChangesNothing(t *testing.T) {
 			require.NoError(t, err)
 			entries := result.Review.ListEntries()
 			isReported := slices.ContainsFunc(entries, func(entry review.Entry) bool { return strings.Contains(entry.Key, mutation.Word) })
-			if isReported != mutation.IsDecisive() {
+			if isReported != (mutation.IsDecisive() || strings.HasPrefix(mutation.Path, "urine.")) {
 				t.Errorf("%s = %q: got the review items %+v", mutation.Path, mutation.Text, entries)
 			}
-			if !isReported {
+			if !mutation.IsDecisive() {
 				requireRegimens(t, result, err, ordinaryCourse)
 			}
 			for _, course := range result.Courses {

@@ -221,7 +221,7 @@ func joinKeys(codeKeys, valueKeys []string) (keys []string) {
 
 // newItem returns the item of s with its value. codeMeaning is that of the code alone, or "".
 func (s *Statement) newItem(codeKey string, valueKeys []string, codeMeaning Meaning) *review.Item {
-	hint := fmt.Sprintf("%s; the key %q covers its group", codeValues, s.listWideGroupKeys()[0])
+	hint := fmt.Sprintf("ignore, or a meaning of docs/codes.md such as death; its group is %q", s.listWideGroupKeys()[0])
 	general := &review.Item{Table: Codes.Name, Key: codeKey, Hint: hint}
 	if len(valueKeys) == 0 {
 		return general

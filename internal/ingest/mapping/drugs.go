@@ -86,7 +86,8 @@ func (m *Mapping) NewUnresolvedDrug(term Term) ([]timeline.Drug, []*review.Item)
 	item := newRequiredItem("drugs", term, validDrugValues)
 	if len(term.Codes) == 0 && len(term.Names) == 1 {
 		_, err := m.Definition.NormalizeTherapy(item.Key)
-		item.Suggestion = findSuggestion(err)
+		name, _ := drug.RemoveSynonyms(item.Key)
+		item.Suggestion = cmp.Or(name, findSuggestion(err))
 		item.Cause = fmt.Errorf("%.128q is neither one of the network's therapies nor a known drug or regimen", item.Key)
 	}
 	// The stored name counts once the network has a therapy of that name. It must not be one that the dictionary reads.

@@ -27,6 +27,11 @@ func (m *Mapping) resolveRegimen(text string) (drugs []timeline.Drug, isResolved
 		return []timeline.Drug{newNamedDrug(therapy)}, true
 	}
 	mentions := drug.ResolveRegimen(text, m.listLocalDrugKeys)
+	if mentions == nil {
+		if name, isCertain := drug.RemoveSynonyms(text); isCertain {
+			mentions = drug.ResolveRegimen(name, m.listLocalDrugKeys)
+		}
+	}
 	for _, mention := range mentions {
 		for _, given := range m.listMentionedDrugs(mention) {
 			if !slices.Contains(drugs, given) {
@@ -37,13 +42,17 @@ func (m *Mapping) resolveRegimen(text string) (drugs []timeline.Drug, isResolved
 	return drugs, mentions != nil
 }
 
-// findLocalDrugs returns the drugs of name if it is a key of m.Drugs or a network therapy.
+// findLocalDrugs returns the drugs of name if it is a key of m.Drugs, a network therapy or an import name.
 func (m *Mapping) findLocalDrugs(name string) (drugs []timeline.Drug, isDefined bool) {
 	if value, isMapped := Lookup(m.Drugs, NewTerm(name)); isMapped && value != noDrug {
 		return listMappedDrugs(NewTerm(name), value), true
 	}
 	if therapy := m.Definition.FindGivenTherapy(name); therapy != "" {
 		return []timeline.Drug{newNamedDrug(therapy)}, true
+	}
+	if listed := drug.FindImportName(name); listed != "" {
+		entries, _ := drug.ParseRegimen(listed)
+		return m.listMentionedDrugs(drug.Mention{Drugs: entries}), true
 	}
 	return nil, false
 }

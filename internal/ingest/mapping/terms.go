@@ -66,8 +66,10 @@ var (
 	// Warnings says whether a warning of a FHIR server means that its export lacks a record of a cancer.
 	Warnings = newKeywordTable("warnings", WarningHarmless, "incomplete")
 
-	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG, Warnings, Codes,
-		VitalStatuses}
+	textTables = []*Table{
+		Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons,
+		StopReasons, Routes, Stages, ECOG, Warnings, Codes, VitalStatuses,
+	}
 )
 
 func newKeywordTable(name string, keywords ...string) *Table {

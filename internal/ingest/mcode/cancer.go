@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/ingest/icd"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -57,8 +58,11 @@ func getEarlierDate(first, second string) string {
 	return min(cmp.Or(first, second), cmp.Or(second, first))
 }
 
-func (b *chartBuilder) newCancer(item *record) *Cancer {
+func (b *chartBuilder) newCancer(item *record, morphologies []icd.Code) *Cancer {
 	read, stated := item.content.Value(), item.dates.Value()
+	if site := read.condition.siteWithoutMorphology; site != "" {
+		read.term.coded = b.refineCodedType(item.key, read.term.coded, site, morphologies)
+	}
 	if names := read.unresolvedNames.listItems(); len(names) > 0 && len(slices.DeleteFunc(names, b.isDiagnosisName)) == 0 {
 		read.condition.isUnclear, read.condition.isDenied, read.nameItem = false, false, ""
 	}

@@ -77,6 +77,8 @@ type Chart struct {
 	ExcludedDoses       []ExcludedDose
 	Notes               []Note
 	UnresolvedTerms     []UnresolvedTerm
+	// LatestUnread is the last Observation that is no contact, because it is a review item and can state a death.
+	LatestUnread UnreadRecord
 	// OtherMedications holds the product of each medication that is no cancer treatment.
 	OtherMedications []*Medication
 
@@ -96,6 +98,7 @@ type chartSource struct {
 	contactDate string
 	// hospitalDeath is the result of readHospitalDeath.
 	hospitalDeath *string
+	latestUnread  UnreadRecord
 }
 
 // otherCondition holds the fields of content that matter to the resources that refer to a Condition.
@@ -110,6 +113,10 @@ type chartBuilder struct {
 	birth timeline.Date
 	// sortedRecords holds the patient's records in order of their keys.
 	sortedRecords []*record
+	// statedDeath is the date of death that a statedFact gives, and latestDeath one by which the patient had died.
+	statedDeath, latestDeath timeline.Date
+	// recordedTherapyKeys holds the therapyKey of each anticancer medication.
+	recordedTherapyKeys []string
 	// scoreTextDates has the date of each content with isScoreText.
 	scoreTextDates []timeline.Date
 	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
@@ -163,6 +170,9 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 			b.addFact(item)
 		}
 	}
+	b.selectDeath()
+	b.LatestUnread = source.latestUnread
+	b.addTherapies()
 	b.dateOrdersByDoses()
 	b.removeWithheldOrders()
 	b.addVoidDoses()
@@ -194,6 +204,10 @@ func (b *chartBuilder) cleanDate(date string) string {
 func (b *chartBuilder) addReferenceTargets(records []*record) {
 	var conditions []*Cancer
 	diagnoses := map[storedTerm]bool{}
+	morphologies := b.listStatedMorphologies(records)
+	if morphologies[""] != nil && countCancerRecords(records) > 1 {
+		delete(morphologies, "")
+	}
 	for _, item := range records {
 		switch read := item.content.Value(); {
 		case read.kind == kindCancer:
@@ -202,7 +216,7 @@ func (b *chartBuilder) addReferenceTargets(records []*record) {
 				b.Exclusion = fmt.Sprintf("the count of distinct cancer diagnoses exceeds the limit of %d", maxDiagnosisCount)
 				return
 			}
-			conditions = append(conditions, b.newCancer(item))
+			conditions = append(conditions, b.newCancer(item, slices.Concat(morphologies[item.key], morphologies[""])))
 		case item.hasType("Condition"):
 			b.otherConditions[item.key] = otherCondition{read.isCancerRelated, read.statesNoDisease, read.nameItem}
 		case read.kind == kindImplication:
@@ -244,33 +258,40 @@ func (b *chartBuilder) removeReplacedAssessments() {
 }
 
 func (b *chartBuilder) addFact(item *record) {
-	read, stated := item.content.Value(), item.dates.Value()
+	read := item.content.Value()
+	b.addStatedFacts(item, &read)
+	b.addContent(item, &read, item.dates.Value())
+}
+
+// addContent adds read, which is the content of item or one of its statedFacts.
+func (b *chartBuilder) addContent(item *record, read *content, stated dates) {
 	origin := Origin{Key: item.key, Date: cmp.Or(b.cleanDate(stated.start), b.cleanDate(stated.recorded))}
 	if read.hasScore {
 		b.PerformanceStatuses = append(b.PerformanceStatuses, timeline.PerformanceStatus{Date: toRange(origin.Date), ECOG: read.ecog, IsPoor: read.hasPoorECOG})
 	}
 	switch read.kind {
 	case kindNone, kindImplication:
-		if !read.isVoidDose { // Its terms matter only to the doses that inherit them.
+		// The terms of a void dose or a therapy matter only to the doses that inherit them.
+		if !read.isVoidDose && !read.isTherapy && !item.hasType("Procedure") {
 			b.addUnresolvedTerms(item.key, read.reviewItems, read.isAmbiguous)
 		}
 	case kindSpread:
 		b.addUnresolvedTerms(item.key, read.reviewItems, read.condition.isUnclear)
-		named, _, _ := b.resolveTargets(item, &read)
+		named, _, _ := b.resolveTargets(item, read)
 		next := spread{key: item.key, date: cmp.Or(origin.Date, unknownDate), spreadState: read.condition.spreadState, cancers: named}
-		if !item.hasType("Condition") {
+		if item.content.Value().kind == kindSpread && !item.hasType("Condition") {
 			next.isCategory, next.isPathologic, next.statusRank = true, read.isPathologic, read.statusRank
 		}
 		b.spreads = append(b.spreads, next)
 	case kindPerformance:
-		b.addPerformanceStatus(origin, &read)
+		b.addPerformanceStatus(origin, read)
 	case kindDose:
-		b.addDose(item, &read)
+		b.addDose(item, read)
 	case kindVariant, kindMarkerTest:
-		b.addFindings(item, &read)
+		b.addFindings(item, read)
 	case kindAssessment, kindStageGroup:
 		b.addUnresolvedTerms(item.key, read.reviewItems, true)
-		named, _, exclusion := b.resolveTargets(item, &read)
+		named, _, exclusion := b.resolveTargets(item, read)
 		switch origin.Cancers = b.selectCancers(named, origin.Date); {
 		case exclusion != "":
 		case len(origin.Cancers) == 0:

@@ -33,9 +33,14 @@ func listSites(concepts ...concept) (sites []string) {
 	return sites
 }
 
-func (r *resource) listMorphologies() (morphologies []icd.Code) {
-	for _, item := range slices.Concat(r.Code.Coding, r.getHistology().Coding) {
-		code, _ := icd.Parse(item.Code)
+func (r *resource) listMorphologies() []icd.Code {
+	return parseMorphologies(slices.Concat(r.Code.toTerm().Codes, r.getHistology().toTerm().Codes))
+}
+
+// parseMorphologies returns those of texts that are ICD-O-3 morphologies.
+func parseMorphologies(texts []string) (morphologies []icd.Code) {
+	for _, text := range texts {
+		code, _ := icd.Parse(text)
 		if code.Morphology != "" {
 			morphologies = append(morphologies, code)
 		}
@@ -62,15 +67,19 @@ func (c *Collector) translateICDCodes(item *resource) codedType {
 	for _, site := range sites {
 		for _, code := range morphologies {
 			code.Site = site
-			cancerType, isCertain := icd.Translate(c.mapping.Definition.Vocabulary, code)
-			c.mapping.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(code.String()), "")
-			results = append(results, codedType{cancerType, isCertain})
+			results = append(results, c.translateICDCode(code))
 		}
 	}
 	if len(slices.Compact(results)) > 1 {
 		return codedType{}
 	}
 	return results[0]
+}
+
+func (c *Collector) translateICDCode(code icd.Code) codedType {
+	cancerType, isCertain := icd.Translate(c.mapping.Definition.Vocabulary, code)
+	c.mapping.RecordText(cohort.ReadingDiagnosis, mapping.NewTerm(code.String()), "")
+	return codedType{cancerType, isCertain}
 }
 
 // applyCodedType combines what the names of term state with what its ICD codes do.

@@ -2,7 +2,7 @@
 // chart per patient. The importer and the CDS Hooks service share it.
 //
 // A term counts only if it is a key of the mapping, or if lexicon.txt and the profile grammar account for each of its words.
-// Any other is an UnresolvedTerm of the chart, and its value is unknown.
+// Any other is an UnresolvedTerm of the chart, and its value is unknown. account.go covers the remaining records.
 //
 // Conditions of related types are one cancer, unless they are on opposite sides or one began over a year after the other
 // ended. The diagnosis of a visit joins the problem list's cancer of the same organ. A fact without focus, reasonReference
@@ -22,11 +22,15 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
 // Collector accumulates resources in any order, and keeps only those that a chart uses.
 type Collector struct {
+	// UnreadCodes, if set, receives the review items of [codes]. Only the collector of a whole export has it.
+	UnreadCodes *review.List
+
 	mapping *mapping.Mapping
 	// latestDay is the last day that is not in the future.
 	latestDay timeline.Date
@@ -37,6 +41,7 @@ type Collector struct {
 	tests                 cache[storedTerm, testName]
 	tokenLists            cache[fieldText, tokenList]
 	statements            cache[[2]string, statement]
+	resolutions           cache[string, resolution]
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.
 	records map[string]*record
 	// orderedRecords holds the same records in order of allocation, which is the fastest to scan.
@@ -45,6 +50,10 @@ type Collector struct {
 	keysByURL      map[string]string   // a bundle entry's fullUrl to its key
 	contactDates   map[string]string   // each unresolved subject to the last day on which it was seen, or ""
 	hospitalDeaths map[string]*string  // the result of readHospitalDeath, by unresolved subject
+	// unreadRecords holds the latest possible death of each unresolved subject.
+	unreadRecords map[string]UnreadRecord
+	// procedureHashes identifies every Procedure by its key and its fullUrl. TakeExport sorts it.
+	procedureHashes []uint64
 	// copies holds the pairs of records with one key whose references differ. They can be compared only once all references resolve.
 	copies         [][2]record
 	inventory      inventory
@@ -63,8 +72,8 @@ func NewCollector(m *mapping.Mapping) *Collector {
 		mapping: m, latestDay: m.Dates.GetLatestDay(timeline.NewCalendarDay(time.Now())),
 		medications: map[storedTerm]*Medication{}, mixtures: map[storedTerm]*Medication{},
 		records: map[string]*record{}, patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
-		hospitalDeaths: map[string]*string{},
-		inventory:      inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
+		unreadRecords: map[string]UnreadRecord{}, hospitalDeaths: map[string]*string{},
+		inventory: inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
 	}
 }
 
@@ -148,6 +157,10 @@ func (c *Collector) addEntry(item entry) error {
 	}
 	if item.hospitalDeath != nil {
 		c.hospitalDeaths[item.contactSubject] = item.hospitalDeath
+	}
+	c.addUnreadItems(&item)
+	if item.procedureKey != "" {
+		c.addProcedureKeys(item.procedureKey, item.fullURL)
 	}
 	var key string
 	var err error
@@ -281,12 +294,14 @@ func (c *Collector) TakeExport() (*Export, error) {
 	for subject, date := range c.contactDates {
 		if source := sources[findPatientID(subject)]; source != nil {
 			source.contactDate = max(source.contactDate, date)
+			source.latestUnread = source.latestUnread.selectLater(c.unreadRecords[subject])
 			source.hospitalDeath = cmp.Or(source.hospitalDeath, c.hospitalDeaths[subject])
 		} else if subject != "" {
 			export.OtherSubjectIDs = append(export.OtherSubjectIDs, findPatientID(subject))
 		}
 	}
 	slices.Sort(export.OrphanKeys)
+	slices.Sort(c.procedureHashes)
 	export.Charts = func(yield func(*Chart) bool) {
 		for _, id := range slices.Sorted(maps.Keys(sources)) {
 			chart := c.buildChart(id, sources[id])

@@ -3,7 +3,6 @@ package mcode
 import (
 	"cmp"
 	"fmt"
-	"slices"
 )
 
 // IncompleteError reports that the documents themselves say that resources are missing.
@@ -106,10 +105,4 @@ func (c *Collector) CheckComplete(files map[string]ResourceCounts) error {
 		}
 	}
 	return cmp.Or(c.inventory.checkCounts(), c.inventory.checkFiles(files), c.inventory.checkPages())
-}
-
-// ListUnreadTypes returns the added resource types that can hold a treatment or a finding, but that no chart uses.
-func (c *Collector) ListUnreadTypes() []string {
-	return slices.DeleteFunc([]string{"CarePlan", "DiagnosticReport", "DocumentReference", "MedicationDispense", "MedicationOrder", "MolecularSequence", "Procedure"},
-		func(resourceType string) bool { return c.inventory.resourceCounts[resourceType] == 0 })
 }

@@ -16,6 +16,8 @@ import (
 type conditionState struct {
 	// siteCode is the ICD-10 category, such as C34, or "".
 	siteCode string
+	// siteWithoutMorphology is the ICD code of a Condition that has no morphology, which another record can add.
+	siteWithoutMorphology string
 	// side is "left", "right" or "".
 	side string
 	// subsite is the part of the colon that the code or bodySite states, or "".
@@ -73,8 +75,22 @@ func findSiteCode(diagnosis concept) string {
 const maxPairBytes = 64 << 10
 
 func (r *resource) getHistology() concept {
-	histology, _ := r.getExtension("mcode-histology-morphology-behavior")
-	return histology
+	for index := range r.Extension {
+		if r.Extension[index].isMorphology() {
+			return r.Extension[index].getValue()
+		}
+	}
+	return concept{}
+}
+
+// isMorphology reports whether e is mCODE's histology, or has a morphology of ICD-O-3 as its value.
+func (e *extension) isMorphology() bool {
+	return strings.HasSuffix(e.URL, "/mcode-histology-morphology-behavior") ||
+		slices.ContainsFunc(e.getValue().Coding, func(item coding) bool {
+			isICDO := strings.Contains(mapping.Fold(item.System), "icdo") ||
+				strings.HasSuffix(item.System, "113883.6.43.1")
+			return isICDO && len(parseMorphologies([]string{item.Code})) > 0
+		})
 }
 
 func (r *resource) checkPairSize() error {
@@ -151,7 +167,7 @@ func (c *Collector) parseConditionNames(item *resource, bodySite tokenList) (mer
 func (c *Collector) readCondition(item *resource) (read content) {
 	keyword, isMapped := c.mapping.LookupEntry(mapping.Conditions, item.Code.toMappingKeys())
 	if keyword == "other" {
-		return content{}
+		return content{isHarmless: true}
 	}
 	diagnosis, codes := item.getDiagnosis(), listICDCodes(item.Code)
 	bodySite := c.tokenizeTexts(conditionLexicon, joinNames(decodeList[concept](item.BodySite)...))
@@ -209,6 +225,9 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	read.term, read.unresolvedNames = newStoredTerm(diagnosis), newStringList(unresolvedNames)
 	if kind == kindCancer { // The codes of a metastasis do not describe its primary cancer.
 		read.term.coded = c.translateICDCodes(item)
+		if sites := listSites(item.Code); len(sites) == 1 && len(item.listMorphologies()) == 0 {
+			read.condition.siteWithoutMorphology = sites[0]
+		}
 	}
 	read.nameItem, read.reviewItems = read.reviewItems, ""
 	read.condition.readStatus(item)

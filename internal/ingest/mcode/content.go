@@ -36,6 +36,12 @@ type content struct {
 	// ingredients is the result of encodeIngredients.
 	ingredients string
 	stage, ecog string
+	// facts is the result of account.encodeFacts.
+	facts string
+	// isTherapy is set for a record of a systemic treatment that is no medication.
+	isTherapy bool
+	// isHarmless is set for a resource of kindNone that an entry or a rule other than those of [codes] accounts for.
+	isHarmless bool
 	// hasPoorECOG is timeline.PerformanceStatus.IsPoor.
 	hasPoorECOG bool
 	// isOtherScale is set for a performance status that is no ECOG score.
@@ -75,7 +81,12 @@ type content struct {
 
 // concernsCancer is false if a chart reads no date and no further element of the resource.
 func (c content) concernsCancer(resourceType string) bool {
-	return c.kind != kindNone || c.isWithheld || resourceType == "Specimen"
+	return c.kind != kindNone || c.isWithheld || c.hasStatement() || resourceType == "Specimen"
+}
+
+// hasStatement reports whether a resource of any kind states a fact or a setting.
+func (c *content) hasStatement() bool {
+	return c.facts != "" || !c.isVoidDose && (c.dose.hasSetting() || c.dose.HasUnresolvedReason)
 }
 
 // variantReading is the part of a variant's content that depends on its classification.
@@ -99,8 +110,9 @@ func (t storedTerm) toTerm() mapping.Term {
 	return mapping.Term{Codes: t.codes.listItems(), Names: t.names.listItems()}
 }
 
-// readContent returns what item adds to a chart. isUsed is false for an Observation that concerns no cancer.
-func (c *Collector) readContent(item *resource, isTestData bool) (read content, isUsed bool) {
+// readContent returns what item adds to a chart. isUsed is false for an Observation or a Procedure that concerns
+// no cancer. It sets stated to the account of the elements that no other reader takes.
+func (c *Collector) readContent(item *resource, isTestData bool, stated *account) (read content, isUsed bool) {
 	switch item.ResourceType {
 	case "Specimen":
 		c.readSpecimen(&read, item)
@@ -109,6 +121,7 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content, 
 		read = c.readObservation(item)
 	case "Condition":
 		read = c.readCondition(item)
+	case "Procedure":
 	default:
 		if item.ResourceType == "Medication" || item.isVoid() && isTestData || c.readsOnlyProducts {
 			return readDrug(item), true // for references to it, and for FindOrderedMedication
@@ -118,9 +131,22 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content, 
 		}
 		read = c.readDose(item)
 	}
+	*stated = c.accountForResource(item, &read)
+	c.readTherapy(&read, item, stated)
+	for index := range stated.facts {
+		if truncateDates(&stated.facts[index].Date) != nil {
+			stated.facts[index].Date = ""
+		}
+	}
+	if read.facts = stated.encodeFacts(); read.facts != "" {
+		read.statusRank = getStatusRank(item.Status)
+	}
+	if item.isVoid() || isTestData {
+		*stated = account{}
+	}
 	switch {
-	case read.kind == kindNone:
-		return read, item.ResourceType != "Observation" || item.hasKnownCode()
+	case read.kind == kindNone && !read.hasStatement():
+		return read, item.ResourceType == "Condition" || item.hasKnownCode()
 	case item.isVoid():
 		read = content{}
 	case read.kind == kindPerformance: // Unlike a skipped result, it can hide no finding.
@@ -143,8 +169,10 @@ func (r *resource) hasKnownCode() bool {
 }
 
 func (c *Collector) readObservation(item *resource) content {
+	c.rewriteRegistryVariant(item)
 	read, score := c.readTumorFact(item), c.readScales(item)
 	if read.kind == kindNone {
+		read.isHarmless = read.isHarmless || item.hasKnownCode() || selectScaleReader(item.Code) != nil
 		return cmp.Or(score, read)
 	}
 	read.ecog, read.hasPoorECOG, read.hasScore = score.ecog, score.hasPoorECOG, score.kind != kindNone && (!score.isOtherScale || score.hasPoorECOG)
@@ -167,6 +195,8 @@ func (c *Collector) readTumorFact(item *resource) content {
 		return c.readMetastasisCategory(item)
 	case item.Code.hasCode(implicationCode):
 		return c.readImplication(item)
+	case !item.isVariant() && c.statesFact(item):
+		return content{}
 	case c.identifyTest(item.Code).tokens.hasRole("figo"):
 		return c.readNamedStageGroup(item)
 	}
@@ -195,7 +225,7 @@ func (c *Collector) readResult(item *resource) (read content) {
 		return read
 	}
 	if read.kind == kindNone {
-		return content{}
+		return content{isHarmless: read.isHarmless || test.isIgnored || item.isVariant()}
 	}
 	read.reviewItems += source.reviewItems
 	read.statusRank, read.result.statedMethod = getStatusRank(item.Status), methodID

@@ -35,6 +35,8 @@ func (r *resource) readDates() dates {
 		return dates{cmp.Or(r.OnsetDateTime, r.OnsetPeriod.Start), cmp.Or(r.AbatementDateTime, r.AbatementPeriod.End), cmp.Or(assertedDate, r.RecordedDate)}
 	case "MedicationRequest":
 		return r.readOrderDates()
+	case "Procedure":
+		return dates{start: cmp.Or(r.PerformedDateTime, r.PerformedPeriod.Start), end: r.PerformedPeriod.End}
 	case "Observation":
 		r.EffectivePeriod.End = ""
 	}
@@ -56,20 +58,6 @@ func (r *resource) getContactDate() (date string) {
 		return ""
 	}
 	return date
-}
-
-// readHospitalDeath returns nil unless r is a finished Encounter with the discharge disposition "expired", and then its last day or "".
-func (r *resource) readHospitalDeath() *string {
-	type hospitalization struct{ DischargeDisposition concept }
-	isExpired := func(stay hospitalization) bool { return stay.DischargeDisposition.hasCode("exp") }
-	if r.ResourceType != "Encounter" || r.Status != "finished" || !slices.ContainsFunc(decodeList[hospitalization](r.Hospitalization), isExpired) {
-		return nil
-	}
-	date := r.Period.End
-	if truncateDates(&date) != nil {
-		date = ""
-	}
-	return &date
 }
 
 // isNoShow reports whether the type of an Encounter is FHIR's status of a missed appointment. Some systems close such a visit as finished.

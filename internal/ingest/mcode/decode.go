@@ -13,6 +13,8 @@ import (
 
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"tolvera.example/oncopool/internal/ingest/review"
 )
 
 // maxBundleDepth is the limit on bundles nested in bundles.
@@ -29,9 +31,14 @@ type entry struct {
 	// contactDate is a date on which the patient that contactSubject refers to was seen.
 	contactSubject, contactDate string
 	hospitalDeath               *string
-	page                        *searchPage
-	manifest                    *Manifest
-	warnings                    []ServerWarning
+	// unread holds the review items of the resource at location. possibleDeathDate is its day if one can be a death.
+	unread                      []*review.Item
+	location, possibleDeathDate string
+	// procedureKey is the "Type/id" of a Procedure.
+	procedureKey string
+	page         *searchPage
+	manifest     *Manifest
+	warnings     []ServerWarning
 }
 
 // envelope is any resource, a Bundle or the manifest of a bulk export.
@@ -76,6 +83,7 @@ func (c *Collector) appendEntries(entries []entry, document []byte, parent bundl
 	}
 	parent.isTestData = parent.isTestData || envelope.Meta.isTestData()
 	decoded := entry{resourceType: envelope.ResourceType, fullURL: parent.fullURL}
+	var stated account
 	switch {
 	case envelope.Meta.hasLabel("SUBSETTED") && isReadType(envelope.ResourceType):
 		return nil, &IncompleteError{"has a resource with the tag SUBSETTED, whose omitted elements can change its meaning"}
@@ -91,11 +99,14 @@ func (c *Collector) appendEntries(entries []entry, document []byte, parent bundl
 		}
 	case c.readsOnlyProducts && !strings.HasPrefix(envelope.ResourceType, "Medication"):
 		err = nil
+	case envelope.ResourceType == "Encounter" && !parent.isTestData:
+		decoded.hospitalDeath = c.readHospitalDeath(&stated, &envelope.resource)
+		err = nil
 	case !slices.Contains(usedResourceTypes, envelope.ResourceType):
 		err = checkUnusedResourceType(envelope.ResourceType)
 	default:
 		hasMismatch := err != nil
-		err = c.decodeUsedResource(document, envelope, parent, &decoded)
+		err = c.decodeUsedResource(document, envelope, parent, &decoded, &stated)
 		if hasMismatch {
 			concernsCancer := decoded.patient != nil || decoded.record != nil && decoded.record.concernsCancer()
 			err = cmp.Or(findDecisiveMismatch(document, envelope.ResourceType, concernsCancer), err)
@@ -105,15 +116,36 @@ func (c *Collector) appendEntries(entries []entry, document []byte, parent bundl
 		}
 	}
 	if !parent.isTestData {
-		decoded.contactSubject, decoded.contactDate, decoded.hospitalDeath = envelope.Subject.Reference, envelope.getContactDate(), envelope.readHospitalDeath()
+		decoded.addAccount(&envelope.resource, &stated)
 	}
 	return append(entries, decoded), err
 }
 
-func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, parent bundleContext, decoded *entry) (err error) {
+// addAccount sets the contact and the review items of item, whose account is stated.
+func (e *entry) addAccount(item *resource, stated *account) {
+	e.contactSubject = item.Subject.Reference
+	switch date := item.getContactDate(); {
+	case item.ResourceType == "Observation" && stated.hasMeaning(deathMeanings...):
+	case stated.canBeDeath:
+		e.possibleDeathDate = date
+	default:
+		e.contactDate = date
+	}
+	if e.unread = stated.unread; len(e.unread) > 0 {
+		e.location = item.ResourceType + "/" + item.ID
+	}
+	if item.ResourceType == "Procedure" {
+		e.procedureKey = "Procedure/" + item.ID
+	}
+}
+
+func (c *Collector) decodeUsedResource(
+	document []byte, envelope *envelope, parent bundleContext, decoded *entry, stated *account,
+) (err error) {
 	item := &envelope.resource
 	if item.ResourceType == "Patient" {
-		decoded.patient, err = decodePatient(document, item, parent)
+		c.addExtensions(stated, item.ResourceType, "", item.Extension)
+		decoded.patient, err = decodePatient(document, item, parent, stated)
 		return err
 	}
 	if id, isContained := strings.CutPrefix(item.MedicationReference.Reference, "#"); isContained {
@@ -133,12 +165,13 @@ func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, pare
 	if err := item.checkPairSize(); err != nil {
 		return err
 	}
-	decoded.record, err = c.newRecord(item, parent)
+	decoded.record, err = c.newRecord(item, parent, stated)
 	return err
 }
 
 var usedResourceTypes = []string{
 	"Observation", "Patient", "Condition", "Medication", "MedicationRequest", "MedicationAdministration", "MedicationStatement", "Specimen", "Bundle",
+	"Procedure",
 }
 
 // isReadType also covers Encounters, which give only a last contact and a death in hospital.

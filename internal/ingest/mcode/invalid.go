@@ -15,6 +15,7 @@ var elementsByType = map[string]string{
 	"":            "id meta.security meta.tag modifierExtension",
 	"Condition":   "extension clinicalStatus onset abatement recordedDate stage encounter",
 	"Observation": "effective issued focus specimen derivedFrom",
+	"Procedure":   "extension performed reason",
 	"Specimen":    "collection",
 	"Medication":  "extension effective intent authoredOn dateAsserted doNotPerform reason reported informationSource dosage dispenseRequest",
 }

@@ -222,14 +222,23 @@ func (i *inventory) checkFiles(files map[string]ResourceCounts) error {
 	return nil
 }
 
-// ListAbsentTypes returns the types that a chart uses and a manifest's request names, and of which no resource was added.
-func (c *Collector) ListAbsentTypes() (resourceTypes []string) {
+// ListAbsentTypes returns the types that a chart uses and of which no resource was added, if a manifest's request has
+// a _type: those that it names, and those that it omits.
+func (c *Collector) ListAbsentTypes() (requestedTypes, omittedTypes []string) {
+	var namedTypes []string
 	for _, listed := range c.inventory.manifests {
-		for resourceType := range strings.SplitSeq(strings.Join(parseQuery(listed.Request)["_type"], ","), ",") {
-			if isReadType(resourceType) && c.inventory.resourceCounts[resourceType] == 0 && !slices.Contains(resourceTypes, resourceType) {
-				resourceTypes = append(resourceTypes, resourceType)
-			}
+		for _, value := range parseQuery(listed.Request)["_type"] {
+			namedTypes = append(namedTypes, strings.Fields(strings.ReplaceAll(value, ",", " "))...)
 		}
 	}
-	return resourceTypes
+	for _, resourceType := range append([]string{"Encounter"}, usedResourceTypes...) {
+		switch {
+		case len(namedTypes) == 0 || resourceType == "Bundle" || c.inventory.resourceCounts[resourceType] > 0:
+		case slices.Contains(namedTypes, resourceType):
+			requestedTypes = append(requestedTypes, resourceType)
+		default:
+			omittedTypes = append(omittedTypes, resourceType)
+		}
+	}
+	return requestedTypes, omittedTypes
 }

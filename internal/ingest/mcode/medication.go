@@ -33,10 +33,14 @@ type Dose struct {
 	IsForCancer bool
 	// IsForSymptom is set if the only reason is a symptom or a side effect, such as cancer cachexia.
 	IsForSymptom bool
+	// MayContinue is set for a therapy without a named drug that can be a cycle of an earlier treatment.
+	MayContinue bool
 	DoseState
 
 	// orderKey is the key of the order to which the dose refers, or "".
 	orderKey string
+	// therapyKey is the key of the therapy's record that the dose is part of, or "".
+	therapyKey string
 }
 
 // ExcludedDose is a medication that belongs to no cancer of the chart.
@@ -165,9 +169,9 @@ func (m *Medication) IsOral() bool {
 
 // readDrug returns content that holds only the drug of a medication resource.
 func readDrug(item *resource) (read content) {
-	drug := item.MedicationCodeableConcept.toTerm()
+	drug := item.MedicationCodeableConcept.toDrugTerm()
 	if item.ResourceType == "Medication" {
-		drug = item.Code.toTerm()
+		drug = item.Code.toDrugTerm()
 	}
 	drug.Names = appendName(drug.Names, item.MedicationReference.Display)
 	read.term, read.ingredients = newStoredTerm(drug), encodeIngredients(item.Ingredient)
@@ -219,7 +223,9 @@ const reasonLocalRoute = "the drug was applied to the eye, the skin or the bladd
 
 func (b *chartBuilder) addDose(item *record, read *content) {
 	reasonSource := b.inheritFromOrders(item, read)
+	therapyKey := b.inheritFromParent(item, read)
 	dose := Dose{Origin: Origin{Key: item.key}, Medication: b.getMedication(item), DoseState: read.dose}
+	dose.therapyKey = therapyKey
 	if order := b.findOrder(item); order != nil && !item.hasType("MedicationRequest") {
 		dose.orderKey = order.key
 	}
@@ -230,6 +236,9 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
 		b.OtherMedications = append(b.OtherMedications, dose.Medication)
 		return
+	}
+	if therapyKey != "" {
+		b.recordedTherapyKeys = append(b.recordedTherapyKeys, therapyKey)
 	}
 	if dose.Medication.isLocalForm {
 		exclusion = reasonLocalRoute

@@ -56,14 +56,23 @@ func (b *chartBuilder) findOrder(item *record) *record {
 	if target == "" {
 		return nil
 	}
-	index, isPresent := slices.BinarySearchFunc(b.sortedRecords, b.resolveReference(target), func(other *record, key string) int { return strings.Compare(other.key, key) })
-	if !isPresent {
+	order := b.findRecord(b.resolveReference(target))
+	if order == nil {
 		return nil
 	}
-	if read := b.sortedRecords[index].content.Value(); read.kind != kindDose && !read.isVoidDose {
+	if read := order.content.Value(); read.kind != kindDose && !read.isVoidDose {
 		return nil
 	}
-	return b.sortedRecords[index]
+	return order
+}
+
+// findRecord returns the record of the chart with key, or nil.
+func (b *chartBuilder) findRecord(key string) *record {
+	compareKey := func(other *record, key string) int { return strings.Compare(other.key, key) }
+	if index, isPresent := slices.BinarySearchFunc(b.sortedRecords, key, compareKey); isPresent {
+		return b.sortedRecords[index]
+	}
+	return nil
 }
 
 // inheritFromOrders applies inheritReason to read, the content of item, for each order of its chain. It returns the record whose reasonReference applies.
@@ -93,9 +102,7 @@ func (c *Collector) inheritFromContainedOrders(item *resource, read *content) []
 // inheritReason gives c the reason and the setting of its order, unless it states its own. It reports whether the order's reason applies.
 func (c *content) inheritReason(ordered content, hasReasonReference bool) bool {
 	dose := &c.dose
-	if !dose.IsAdjuvant && !dose.IsAdvanced {
-		dose.IsAdjuvant, dose.IsAdvanced, dose.IsNeoadjuvant = ordered.dose.IsAdjuvant, ordered.dose.IsAdvanced, ordered.dose.IsNeoadjuvant
-	}
+	dose.inheritSetting(&ordered.dose)
 	if hasReasonReference || c.reason != (storedTerm{}) || dose.HasUnresolvedReason {
 		return false
 	}

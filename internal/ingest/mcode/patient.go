@@ -31,7 +31,7 @@ type patientLink struct {
 // testNamePattern matches the family names that health record systems reserve for test patients.
 var testNamePattern = lazyregexp.New(`(?i)^(z{2,}[ _-]?test|zzz|test[ _-]?patient)`)
 
-func decodePatient(document []byte, item *resource, parent bundleContext) (*patient, error) {
+func decodePatient(document []byte, item *resource, parent bundleContext, stated *account) (*patient, error) {
 	var elements struct {
 		BirthDate        string `json:"birthDate"`
 		Gender           string `json:"gender"`
@@ -57,6 +57,12 @@ func decodePatient(document []byte, item *resource, parent bundleContext) (*pati
 	}
 	for _, extension := range elements.AbsentDeathDate.Extension {
 		read.isDeceased = read.isDeceased || elements.DeceasedDateTime == "" && extension.ValueCode != "not-applicable"
+	}
+	for _, fact := range stated.facts {
+		if slices.Contains(deathMeanings, fact.Meaning) {
+			read.isDeceased = true
+			read.deathDate = cmp.Or(read.deathDate, fact.Date)
+		}
 	}
 	for _, name := range elements.Name {
 		read.isTestData = read.isTestData || testNamePattern.MatchString(name.Family)

@@ -150,7 +150,10 @@ func (c *Collector) readOtherScale(item *resource) content {
 
 func (c *Collector) readECOG(item *resource) content {
 	for score := range ecogAnswerCodes {
-		if item.ValueCodeableConcept.hasCode(ecogAnswerCodes[score], ecogGradeCodes[score]) || item.Code.hasCode(ecogGradeCodes[score]) && !item.hasCodedValue() && !item.hasNumericValue() {
+		value := item.ValueCodeableConcept
+		if value.hasCode(ecogAnswerCodes[score], ecogGradeCodes[score]) ||
+			value.hasSystem("leistungszustand-ecog") && value.hasCode(strconv.Itoa(score)) ||
+			item.Code.hasCode(ecogGradeCodes[score]) && !item.hasCodedValue() && !item.hasNumericValue() {
 			return c.readScore(mapping.NewTerm(strconv.Itoa(score)))
 		}
 	}

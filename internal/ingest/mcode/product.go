@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -34,7 +35,8 @@ type Medication struct {
 
 // anticancerNamePattern matches the stems of the generic names of anticancer drugs, and words of their formulary entries.
 var anticancerNamePattern = lazyregexp.New(`(?i)([^c]itinib|[^i]tinib|[ae]nib|mab|platin|taxel|rubicin|tecan|parib|ciclib|lisib|rasib|zomib|degib|sertib|toclax|lutamide|estrant|` +
-	`domide|citabine|leucel|dotin)\b|\bchemo|investigational|study drug|clinical trial`)
+	`domide|citabine|leucel|dotin)\b|\bchemo|investigational|study drug|clinical trial|` +
+	`\bATC (?:L0[12]|V10)`)
 
 // minDrugWordLength excludes the acronyms of regimens, which are also ordinary words.
 const minDrugWordLength = 6
@@ -68,6 +70,32 @@ func (c *Collector) resolveMedication(product mapping.Term) *Medication {
 	return resolved
 }
 
+// toDrugTerm is toTerm for a medication. An ATC code is its last name, because another name can state the formulation.
+// The ATC codes of different drugs are a combination, as the German registry profiles write one.
+func (c concept) toDrugTerm() mapping.Term {
+	term := c.toTerm()
+	var names, drugNames []string
+	for _, item := range c.Coding {
+		system := strings.ToLower(strings.TrimSuffix(item.System, "/"))
+		if !strings.HasSuffix(system, "/atc") && system != "urn:oid:2.16.840.1.113883.6.73" {
+			continue
+		}
+		name := drug.ATCPrefix + item.Code
+		listed := drug.FindImportName(name)
+		isGroup := len(item.Code) < len("L01XA02")
+		if (listed != "" || anticancerNamePattern.MatchString(name) && (!isGroup || len(c.Coding) == 1)) &&
+			!slices.Contains(drugNames, cmp.Or(listed, name)) {
+			drugNames = append(drugNames, cmp.Or(listed, name))
+			names = append(names, name)
+		}
+	}
+	if len(names) > 1 {
+		return mapping.Term{Codes: []string{strings.Join(term.Codes, "+")}, Names: []string{strings.Join(names, "+")}}
+	}
+	term.Names = append(term.Names, names...)
+	return term
+}
+
 type ingredient struct {
 	ItemCodeableConcept concept   `json:"itemCodeableConcept"`
 	ItemReference       reference `json:"itemReference"`
@@ -98,7 +126,7 @@ func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients stri
 	var names []string
 	parts := []mapping.Term{product}
 	for _, part := range decodeList[ingredient](json.RawMessage(encodedIngredients)) {
-		term := part.ItemCodeableConcept.toTerm()
+		term := part.ItemCodeableConcept.toDrugTerm()
 		term.Names = appendName(term.Names, part.ItemReference.Display)
 		term = c.addReferencedProduct(term, part.ItemReference.Reference)
 		if len(term.Codes)+len(term.Names) == 0 {

@@ -29,6 +29,8 @@ type references struct {
 	subject, medication, specimen string
 	// order is the MedicationRequest of an administration or a statement.
 	order string
+	// parent is the partOf of a medication.
+	parent string
 	// focus holds the focus of an Observation, the reasons of a medication, or the variants that an implication classifies.
 	focus stringList
 }
@@ -97,8 +99,8 @@ func (v version) compare(other version) int {
 }
 
 // newRecord returns nil for a resource that no chart uses. It is safe for concurrent use. The key of a resource without an id or fullUrl ends with the slash.
-func (c *Collector) newRecord(item *resource, parent bundleContext) (*record, error) {
-	read, isUsed := c.readContent(item, parent.isTestData)
+func (c *Collector) newRecord(item *resource, parent bundleContext, stated *account) (*record, error) {
+	read, isUsed := c.readContent(item, parent.isTestData, stated)
 	if !isUsed {
 		return nil, nil
 	}
@@ -122,8 +124,12 @@ func (c *Collector) newRecord(item *resource, parent bundleContext) (*record, er
 	err := truncateDates(&itemDates.start, &itemDates.end, &itemDates.recorded)
 	return &record{
 		key: item.ResourceType + "/" + cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL), issueTime: issueTime,
-		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, item.Specimen.Reference, item.findOrderReference(), newStringList(focus)}),
-		dates:      unique.Make(itemDates),
-		content:    unique.Make(read),
+		references: unique.Make(references{
+			subject: item.Subject.Reference, medication: item.MedicationReference.Reference,
+			specimen: item.Specimen.Reference, order: item.findOrderReference(), parent: item.findParentReference(),
+			focus: newStringList(focus),
+		}),
+		dates:   unique.Make(itemDates),
+		content: unique.Make(read),
 	}, err
 }

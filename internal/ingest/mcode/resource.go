@@ -53,6 +53,13 @@ type resource struct {
 	DerivedFrom       []reference       `json:"derivedFrom"`
 	Method            json.RawMessage   `json:"method"`
 	Component         []codedValue      `json:"component"`
+	HasMember         json.RawMessage   `json:"hasMember"`
+
+	// Procedure
+	PerformedDateTime string          `json:"performedDateTime"`
+	PerformedPeriod   period          `json:"performedPeriod"`
+	Outcome           json.RawMessage `json:"outcome"`
+	UsedCode          json.RawMessage `json:"usedCode"`
 
 	// Medication, MedicationRequest, MedicationAdministration and MedicationStatement
 	Intent                    string           `json:"intent"`
@@ -70,6 +77,7 @@ type resource struct {
 	InformationSource         reference        `json:"informationSource"`
 	Request                   json.RawMessage  `json:"request"`
 	BasedOn                   json.RawMessage  `json:"basedOn"`
+	PartOf                    json.RawMessage  `json:"partOf"`
 	Requester                 json.RawMessage  `json:"requester"`
 	Note                      json.RawMessage  `json:"note"`
 	Dosage                    json.RawMessage  `json:"dosage"`
@@ -121,9 +129,25 @@ type collection struct {
 }
 
 type extension struct {
-	URL                  string  `json:"url"`
-	ValueCodeableConcept concept `json:"valueCodeableConcept"`
-	ValueDateTime        string  `json:"valueDateTime"`
+	URL                  string      `json:"url"`
+	ValueCodeableConcept concept     `json:"valueCodeableConcept"`
+	ValueDateTime        string      `json:"valueDateTime"`
+	ValueDate            string      `json:"valueDate"`
+	ValueCoding          *coding     `json:"valueCoding"`
+	ValueCode            string      `json:"valueCode"`
+	ValueString          string      `json:"valueString"`
+	ValueBoolean         *bool       `json:"valueBoolean"`
+	Extension            []extension `json:"extension"`
+}
+
+func (e *extension) getValue() concept {
+	switch {
+	case e.ValueCoding != nil:
+		return concept{Coding: []coding{*e.ValueCoding}}
+	case e.ValueBoolean != nil:
+		return concept{Text: strconv.FormatBool(*e.ValueBoolean)}
+	}
+	return concept{e.ValueCodeableConcept.Coding, cmp.Or(e.ValueCodeableConcept.Text, e.ValueCode, e.ValueString)}
 }
 
 type stageSummary struct {
@@ -145,6 +169,8 @@ type codedValue struct {
 	ValueQuantity        json.RawMessage `json:"valueQuantity"`
 	ValueInteger         json.RawMessage `json:"valueInteger"`
 	ValueRange           json.RawMessage `json:"valueRange"`
+	ValueDateTime        string          `json:"valueDateTime"`
+	DataAbsentReason     json.RawMessage `json:"dataAbsentReason"`
 	Interpretation       []concept       `json:"interpretation"`
 }
 
@@ -261,7 +287,7 @@ func (r *resource) listComponents(codes ...string) []concept {
 // isVoid reports whether the resource records something that was retracted or did not occur.
 func (r *resource) isVoid() bool {
 	switch r.Status {
-	case "entered-in-error", "cancelled", "draft", "not-done", "registered", "not-taken", "intended":
+	case "entered-in-error", "cancelled", "draft", "not-done", "registered", "not-taken", "intended", "preparation":
 		return true
 	}
 	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" && !r.isReported() || r.Intent == "option" ||

@@ -22,7 +22,8 @@ var (
 	// categoryPattern matches an M category with any prefix and subcategory, alone or in a TNM formula. Its group is 0, 1 or X.
 	categoryPattern = lazyregexp.New(`(?i)^(?:(?:[yr]{0,2}[cpa]?[TN](?:\d[a-d]?\d?|is|x)(?:mi)?,? ?){0,2}[yr]{0,2}[cpa]?M|[cp]?)([01X])(?:[a-d]\d?)?(?: ?\((?:i\+|[01])\))?(?: category)?$`)
 	// stagePrefixReplacer removes the name of a staging system whose groups are those of TNM.
-	stagePrefixReplacer = strings.NewReplacer("American Joint Committee on Cancer ", "", "AJCC ", "", "UICC ", "", "FIGO ", "")
+	stagePrefixReplacer = strings.NewReplacer(
+		"American Joint Committee on Cancer ", "", "AJCC ", "", "UICC ", "", "FIGO ", "", "Stadium ", "Stage ")
 )
 
 const (
@@ -94,7 +95,7 @@ func (c *Collector) readNamedStageGroup(item *resource) (read content) {
 	tokens, isUnderstood := c.tokenizeConcept(stageTypeLexicon, name)
 	switch {
 	case isIgnored, isUnderstood && tokens.hasRole("other"):
-		return content{}
+		return content{isHarmless: true}
 	case isUnderstood && tokens.hasRole("stage"):
 		return c.readStageGroup(item)
 	}

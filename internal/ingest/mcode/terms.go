@@ -105,8 +105,12 @@ func (c concept) toMappingKeys() mapping.Term {
 
 // addReviewItem records that table lacks an entry for keys.
 func (c *content) addReviewItem(table *mapping.Table, keys mapping.Term) {
+	c.addItem(table.NewItem(keys))
+}
+
+func (c *content) addItem(item *review.Item) {
 	const maxListLength = 1 << 16 // bytes; it bounds the cost of concatenation
-	if item := table.NewItem(keys); len(c.reviewItems) < maxListLength {
+	if len(c.reviewItems) < maxListLength {
 		c.reviewItems += newStringList([]string{item.Table, item.Key, item.Hint})
 	}
 }

@@ -146,7 +146,7 @@ func (c *Collector) readComment(item *codedValue) content {
 	}
 	read := content{kind: kindVariant, result: testResult{name: cmp.Or(item.Code.toTerm().Names...)}}
 	if entry, isMapped := c.mapping.LookupEntry(mapping.Findings, value.toMappingKeys()); entry == mapping.Ignore {
-		return content{}
+		return content{isHarmless: true}
 	} else if isMapped {
 		read.kind, read.result.assay = kindMarkerTest, assayStain
 		read.addFindings(c.parseStatement("", entry).findings)
@@ -157,7 +157,7 @@ func (c *Collector) readComment(item *codedValue) content {
 		return item.role == roleUnknown && !c.mapping.Definition.Vocabulary.IsListedGene(item.entry)
 	}
 	if advice.hasRole("advice") && advice.hasRole("procedure") && !slices.ContainsFunc(advice, isOtherWord) {
-		return content{}
+		return content{isHarmless: true}
 	}
 	read.note = "the value mentions a gene or marker, but the Observation is no known test"
 	read.addReviewItem(mapping.Findings, value.toMappingKeys())
@@ -182,7 +182,7 @@ func (r *testReader) readResult() {
 	valueKeys.Names = slices.Insert(valueKeys.Names, 0, r.formatSubject()+": "+valueKeys.Names[0])
 	value, isIgnored := r.applyEntry(mapping.Results, valueKeys, r.item.getValue())
 	if isIgnored {
-		r.read = content{}
+		r.read = content{isHarmless: true}
 		return
 	}
 	flags, areFlagsResolved := r.resolveResults(&r.read, interpretationLexicon, r.item.Interpretation)

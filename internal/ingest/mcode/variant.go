@@ -104,6 +104,29 @@ func (r *resource) isVariant() bool {
 	return r.Code.hasCode(variantCode) || r.hasProfile("mcode-genomic-variant") || len(r.listComponents(proteinChangeCode, codingChangeCode)) > 0
 }
 
+// rewriteRegistryVariant turns a variant of the German registry profile, whose note names a gene and whose
+// interpretation is the result, into a test with that name.
+func (c *Collector) rewriteRegistryVariant(item *resource) {
+	if len(item.Component) > 0 || len(item.Interpretation) != 1 || item.hasCodedValue() ||
+		!item.Interpretation[0].hasSystem("mii-cs-onko-genetische-variante-auspraegung") {
+		return
+	}
+	notes := decodeList[concept](item.Note)
+	if len(notes) != 1 || len(c.identifyTest(notes[0]).genes) == 0 {
+		return
+	}
+	switch result := item.Interpretation[0]; {
+	case result.Text == "" && result.hasCode("M"):
+		item.ValueString = resultPositive
+	case result.Text == "" && result.hasCode("W"):
+		item.ValueString = resultNegative
+	default:
+		return
+	}
+	item.Code = notes[0]
+	item.Interpretation = nil
+}
+
 // getCopyNumber returns the value of a variant's copy number component.
 func (r *resource) getCopyNumber() (count float64, isStated bool) {
 	for _, part := range r.Component {

@@ -142,7 +142,8 @@ func (l *List) ListEntries() []Entry {
 	for _, entries := range [][]Entry{major, minor} {
 		slices.SortFunc(entries, func(a, b Entry) int {
 			return cmp.Or(
-				cmp.Compare(b.OccurrenceCount, a.OccurrenceCount), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+				cmp.Compare(b.OccurrenceCount, a.OccurrenceCount),
+				cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
 		})
 	}
 	return append(major, minor...)
