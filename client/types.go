@@ -65,8 +65,9 @@ type Answer struct {
 	Headline              string           `json:"headline,omitempty" doc:"The result and its main caveats, in sentences for a clinician, for every status. Absent in method version 1."`
 	Reasons               []string         `json:"reasons" doc:"Why the evidence is insufficient; empty for a suggestion." enum:"site_coverage,evidence_coverage,budget_exhausted,decisive_site_missing,too_few_sites,too_few_patients,no_clear_benefit"`
 	LeadingSet            []string         `json:"leading_set,omitzero" doc:"The therapies that are suggested together, best first; ranking begins with them. Empty in an escalation. Absent before method version 4."`
+	Options               []string         `json:"options,omitzero" doc:"The therapies that comparable patients commonly received and this patient can have. It claims no difference. From method version 6 on."`
 	Tentative             bool             `json:"tentative,omitempty" doc:"The suggestion of one therapy reaches only the lower probability."`
-	LeadingProbability    float64          `json:"leading_probability,omitempty" doc:"The probability that a therapy of leading_set is within 2 points of the best, rounded down to 0.05. It assumes no unrecorded confounder. 0 in an escalation. Absent before method version 4."`
+	LeadingProbability    float64          `json:"leading_probability,omitempty" doc:"The probability that a therapy of leading_set is within 2 points of the best, or from method version 6 on that the leader did better than the usual alternatives, rounded down to 0.05. It assumes no unrecorded confounder. 0 in an escalation. Absent before method version 4."`
 	NotMatched            []string         `json:"not_matched,omitzero" doc:"The statements of the request that selected no patients: qualifiers, then 'prior therapy: NAME' and 'context: FINDING'. Absent before method version 4."`
 	Ranking               []RankedTherapy  `json:"ranking" doc:"Best first; empty when the evidence is insufficient."`
 	Unranked              []RankedTherapy  `json:"unranked,omitzero" doc:"Therapies with enough evidence that are not suggested, each with a reason; empty when a coverage rule fails. Absent in method version 1."`
@@ -74,6 +75,7 @@ type Answer struct {
 	Separation            string           `json:"separation" doc:"For a suggestion, clear or close: how far the leader is ahead of every rival. It is clear only for a leading set of one."`
 	ReorderedWithinSites  bool             `json:"reordered_within_sites" doc:"Only in method version 1: comparisons within sites moved the leader above a therapy with a better pooled rate."`
 	ReversalPossible      []string         `json:"reversal_possible" doc:"The factors (sites, stage, line) that could reverse the order."`
+	Strata                []Stratum        `json:"strata,omitzero" doc:"The profiles that a consultation asked for. From method version 6 on."`
 	MissingCouldChangeTop bool             `json:"missing_could_change_top"`
 	Warnings              []Warning        `json:"warnings"`
 	Notes                 []string         `json:"notes,omitzero" doc:"How to read the figures: the endpoint, the adjustment, the offset and the omitted patients. Absent in method version 1."`
@@ -131,7 +133,7 @@ const (
 // RankedTherapy is one therapy's pooled result.
 type RankedTherapy struct {
 	Therapy        string  `json:"therapy"`
-	ResponseRate   float64 `json:"response_rate" doc:"The endpoint's success rate, adjusted for case mix; not a causal effect. It has a random offset that protects patients."`
+	ResponseRate   float64 `json:"response_rate" doc:"The endpoint's success rate, adjusted for case mix up to method version 5, and observed from 6 on; not a causal effect. It has a random offset that protects patients."`
 	Lower          float64 `json:"lower" doc:"Lower bound of the 95% interval."`
 	Upper          float64 `json:"upper" doc:"Upper bound of the 95% interval."`
 	PatientCount   int     `json:"patient_count" doc:"Rounded, so that a difference between answers does not reveal a patient."`
@@ -139,10 +141,18 @@ type RankedTherapy struct {
 	TiedWithLeader bool    `json:"tied_with_leader"`
 	// Method version 1 lacks the remaining fields.
 	Rank             int      `json:"rank,omitempty" doc:"Only in ranking: 1 for the leader and its ties, and otherwise the row's position."`
-	Reason           string   `json:"reason,omitempty" doc:"Only in unranked." enum:"failed,prerequisite_not_met,other_variant,other_cancer,negative_predictor,off_target,few_patients,partner_not_ranked,no_clear_benefit"`
+	Reason           string   `json:"reason,omitempty" doc:"Only in unranked." enum:"failed,prerequisite_not_met,other_variant,other_cancer,negative_predictor,off_target,few_patients,partner_not_ranked,objection,unlisted_regimens,no_clear_benefit"`
 	CombinationShare float64  `json:"combination_share,omitempty" doc:"Share of the courses that had several drugs, rounded to 0.1."`
 	Note             string   `json:"note,omitempty" doc:"Sentences to show with the row, such as why it is not ranked."`
 	Drugs            []string `json:"drugs,omitzero" doc:"At regimen level, the sorted generic names, with every interchangeable one. Empty in the row other."`
+	// The remaining fields need method version 6.
+	CountOnly      bool              `json:"count_only,omitempty" doc:"Show no rate: the courses are so few that the offset dominates it."`
+	Targeted       bool              `json:"targeted,omitempty" doc:"The therapy is given for a matched finding."`
+	Condition      string            `json:"condition,omitempty" doc:"A result that the therapy needs, and that the profile does not state."`
+	Basis          string            `json:"basis,omitempty" enum:"with_finding,in_line" doc:"The column that the row's own figures repeat."`
+	WithFinding    *Column           `json:"with_finding,omitempty" doc:"The patients with the findings, in the lines of all strata."`
+	InLine         *Column           `json:"in_line,omitempty" doc:"The patients of this line, with or without the findings."`
+	OtherEndpoints []EndpointFigures `json:"other_endpoints,omitempty"`
 }
 
 // Warning is a caveat on an answer.
@@ -195,6 +205,7 @@ type Packets struct {
 	Drugs     [][]string       `json:"drugs,omitzero" doc:"At regimen level, the generic names of each therapy."`
 	Withheld  []WithheldPacket `json:"withheld,omitzero" doc:"From method version 4 on. The bounds total at most 5% of the patients in the packets."`
 	Packets   []Packet         `json:"packets"`
+	Strata    []StratumPackets `json:"strata,omitzero" doc:"The further profiles of a consultation. Packets and Withheld are those of its first."`
 }
 
 // WithheldPacket names a site that kept back its packet, because the query did not need it.
@@ -224,6 +235,8 @@ type Packet struct {
 	Excluded      []int          `json:"excluded,omitempty" doc:"The indexes of the therapies whose courses were left out for an altered target that the profile does not name."`
 	MostlyAltered []int          `json:"mostly_altered,omitempty" doc:"Those of excluded whose target is altered in over half of the site's matching patients."`
 	UnsentBound   int            `json:"unsent_bound,omitempty" doc:"Present if the site's budget made it replay an earlier packet. At most this many patients have a course that it lacks, and they lower coverage.evidence."`
+	// Details needs method version 6, which has no Excess, Overlap, CombinationCourses, Blocks or Earlier.
+	Details [][]int `json:"details,omitempty" doc:"For each therapy with a course: its index, excess, overlap and combination courses, and with a life table at_risk and then events for the three intervals."`
 	// UnpaidSections needs method version 5.
 	UnpaidSections []string `json:"unpaid_sections,omitempty" doc:"Sections that the site has not paid for. With blocks or earlier the query needs them, and the packet's patients lower coverage.evidence. With optional_blocks they only count for missing_could_change_top."`
 }

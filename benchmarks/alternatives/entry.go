@@ -69,7 +69,7 @@ func (e *entry) Submit(ctx context.Context, submitted backend.Query) (*answer.Re
 func (e *entry) answerQuery(ctx context.Context, submitted *backend.Query) (*answer.Record, error) {
 	deadline := time.Now().Add(gather.GetDeadline(submitted.Timeout))
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
-	write.PrefetchBases(answer.ListChunkFamilies(submitted.Profile, len(e.mirror.GetRoster().Sites)))
+	write.PrefetchBases(answer.ListChunkFamilies(submitted.Profile, nil, len(e.mirror.GetRoster().Sites)))
 	// The calls carry no deadline: gRPC would send it in a header that HPACK cannot reuse, and start a timer for it.
 	callContext, cancelCalls := context.WithCancel(context.Background())
 	defer cancelCalls()

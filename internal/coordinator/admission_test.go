@@ -58,22 +58,3 @@ func TestLateSiteOfASaturatedRelayIsAwaited(t *testing.T) {
 		c.requireFullAnswer(c.submit(rareProfile), gatherDeadline)
 	})
 }
-
-// The other endpoints of a consultation wait like this while its exact query waits for a paused site.
-func TestQueryThatWaitsForAnotherSaveHoldsNoCredit(t *testing.T) {
-	runCluster(t, func(_ *testing.T, c *cluster) {
-		maySave := make(chan struct{})
-		var results []<-chan outcome
-		for range 100 {
-			part := c.newQuery(commonProfile)
-			part.MaySave = maySave
-			results = append(results, c.startQuery(1, part))
-			time.Sleep(10 * time.Millisecond)
-		}
-		c.requireFullAnswer(c.submit(commonProfile), entry.MaxAdmissionWait/2)
-		close(maySave)
-		for _, result := range results {
-			c.requireFullAnswer(<-result, queryTimeout)
-		}
-	})
-}

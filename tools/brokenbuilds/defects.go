@@ -35,9 +35,9 @@ var defects = []defect{
 			"site.replyNumber < 0 && bytes.Equal(",
 		}},
 		bug: []patch{{
-			"internal/method/gather/gather.go",
-			"if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) ||",
-			`if site := &g.inputs.Sites[siteIndex]; site.State == evidence.Included && reply.State == evidence.Included {
+			"internal/method/gather/merge.go",
+			"if site := &s.Sites[siteIndex]; replacesAll ||",
+			`if site := &s.Sites[siteIndex]; site.State == evidence.Included && reply.State == evidence.Included {
 				// A decoded copy has no cached encoding, so the sum is what the entry saves.
 				site.Reply, _ = evidence.ParseReply(evidence.AppendReply(nil, &site.Reply), len(site.Packet.Responders))
 				site.Packet.PatientCount += reply.Packet.PatientCount
@@ -45,7 +45,7 @@ var defects = []defect{
 					site.Packet.Responders[therapy] += reply.Packet.Responders[therapy]
 					site.Packet.NonResponders[therapy] += reply.Packet.NonResponders[therapy]
 				}
-			} else if !hasReplied(site) ||`,
+			} else if replacesAll ||`,
 		}},
 	},
 	{
@@ -120,7 +120,7 @@ var defects = []defect{
 	{
 		name: "release-for-another-query", promise: "disclosure",
 		// The sites see, and log, one query for each profile.
-		bug: []patch{{"internal/coordinator/entry/query.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},
+		bug: []patch{{"internal/coordinator/entry/strata.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},
 	},
 	{
 		name: "withheld-rare-holder", faults: "kill-coordinator", promise: "coverage",
@@ -151,7 +151,7 @@ var defects = []defect{
 func replaceFirstPacket(replacement string) []patch {
 	const signature = "func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {"
 	return []patch{{
-		"internal/method/gather/gather.go", signature,
+		"internal/method/gather/merge.go", signature,
 		signature + "\nif site == &g.inputs.Sites[0] && reply.State == evidence.Included { reply = &" + replacement + " }",
 	}}
 }

@@ -211,8 +211,6 @@ type caller struct {
 	forwarded *forwardedRequest
 	// adjustQuery is nil, or completes the Query of a part of a consultation.
 	adjustQuery func(*backend.Query)
-	// onProposal is nil, or gets a new answer of such a part before the store does.
-	onProposal func(*answer.Record)
 }
 
 type callerKey struct{}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -20,15 +19,17 @@ import (
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
-	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const maxQueryIDLength = 128
 
 type consultationRequest struct {
-	QueryID  string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the exact query. The other ids start with it."`
-	Profile  profileInput `json:"profile"`
-	FollowUp bool         `json:"follow_up,omitempty" doc:"Request a follow-up for the exact query and each broader one, but not for their other endpoints."`
+	QueryID   string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the saved answer."`
+	TimeoutMS *int         `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
+	Profile   profileInput `json:"profile"`
+	FollowUp  bool         `json:"follow_up,omitempty" doc:"As for POST /v1/queries."`
 }
 
 type consultationPath struct {
@@ -36,13 +37,23 @@ type consultationPath struct {
 	HasFixedLevel bool   `query:"fixed_level" doc:"Return the answer of query_id with its other endpoints, and neither the one by drug class nor a broader one."`
 }
 
-type consultationOutput = output[*consultation.Consultation]
+type consultationSubmission struct {
+	SourceDigest string `header:"Oncopool-Source" pattern:"^[0-9a-f]{64}$" doc:"As for POST /v1/queries."`
+	Body         consultationRequest
+}
+
+type consultationOutput struct {
+	ServerTiming string `header:"Server-Timing" hidden:"true"`
+	Body         *consultation.Consultation
+}
 
 func (s *server) registerConsultationOperations() {
 	register(s, access{role: auth.RoleClinician, asksSites: true}, huma.Operation{
-		OperationID: "submitConsultation", Method: http.MethodPost, Path: "/v1/consultations", Summary: "Submit a profile under every endpoint, and broaden it if needed",
-		Description: "Each part is its own saved query. After 3 s the response holds the parts that are saved, with is_incomplete. Repeating the request submits only the parts that are not saved.",
-		Errors:      []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
+		OperationID: "submitConsultation", Method: http.MethodPost, Path: "/v1/consultations", Summary: "Ask about one patient",
+		Description: "Asks every site once for the patient's strata, and responds after the one answer is saved. " +
+			"Until the network's version is 6, each broader profile and each endpoint is its own saved query instead: " +
+			"after 3 s the response then holds the parts that are saved, with is_incomplete, and repeating the request submits the others.",
+		Errors: []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
 	}, s.submitConsultation)
 	register(s, access{}, huma.Operation{
 		OperationID: "getConsultation", Method: http.MethodGet, Path: "/v1/queries/{query_id}/consultation", Summary: "Read a saved answer with its saved further queries",
@@ -50,43 +61,40 @@ func (s *server) registerConsultationOperations() {
 	}, s.getConsultation)
 }
 
-func (s *server) submitConsultation(ctx context.Context, input *struct{ Body consultationRequest }) (*consultationOutput, error) {
+func (s *server) submitConsultation(ctx context.Context, input *consultationSubmission) (*consultationOutput, error) {
 	startedAt := slices.MinFunc([]time.Time{getCaller(ctx).receivedAt, getCaller(ctx).getStartTime()}, time.Time.Compare)
-	deadline := startedAt.Add(subtractResponseMargin(client.MaxTimeout))
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(getTimeout(input.Body.TimeoutMS)))
 	defer cancel()
-	var listing sync.WaitGroup
-	defer listing.Wait()
-	parts := &partSubmitter{server: s, request: &input.Body, isSpeculative: true, onExactAnswer: func() {
-		listing.Go(func() { s.saveRecentQuery(ctx, input.Body.QueryID) })
+	submitted := &submission{input.SourceDigest, queryRequest{
+		QueryID: &input.Body.QueryID, TimeoutMS: input.Body.TimeoutMS, Profile: input.Body.Profile, FollowUp: input.Body.FollowUp,
 	}}
-	// Without a canonical form, the exact query returns the error, or its saved answer.
-	var interpretation *client.Interpretation
-	if canonical, err := s.normalizeProfile(ctx, s.GetDefinitions().Active, &input.Body.Profile); err == nil {
-		interpretation = new(s.describeProfile(canonical))
-	}
-	result, err := parts.buildConsultation(ctx, interpretation)
-	if errors.Is(err, errProposalNotSaved) {
-		parts = parts.restart()
-		result, err = parts.buildConsultation(ctx, interpretation)
-	}
-	if errors.Is(err, errInterpretationChanged) {
-		saved := parts.exact.Profile
-		saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse) // a version 1 answer predates default_endpoint
-		result, err = parts.restart().buildConsultation(ctx, new(s.describeProfile(saved)))
-	}
-	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal {
-		return nil, &problem{*refusal}
-	} else if err != nil {
+	exact, err := s.submitProfile(ctx, submitted, config.GetNetworkVersion() >= wire.PartsNetworkVersion)
+	if err != nil {
 		return nil, err
 	}
-	return &consultationOutput{result}, nil
+	var followUps []client.FollowUp
+	if exact.followUp != nil {
+		followUps = append(followUps, *exact.followUp)
+	}
+	result, err := consultation.New(exact.Body, s.GetDefinitions().Active.Vocabulary.GetCancerTypeName)
+	if err != nil {
+		return nil, err
+	}
+	if result.Exact.Answer.HasStrata() {
+		result.SetFollowUpLinks(client.FollowUpLinks{FollowUps: followUps})
+	} else if result, err = s.completeSeries(ctx, &input.Body, result.Exact.Answer, followUps); err != nil {
+		return nil, err
+	}
+	return &consultationOutput{ServerTiming: exact.ServerTiming, Body: result}, nil
 }
 
 func (s *server) getConsultation(ctx context.Context, input *consultationPath) (*consultationOutput, error) {
 	exact, err := s.readRecord(ctx, input.QueryID, "answer")
 	if err != nil {
 		return nil, err
+	}
+	if exact.Inputs.IsConsultation() {
+		return s.readSingleConsultation(ctx, exact)
 	}
 	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true, HasFixedLevel: input.HasFixedLevel}
 	origin, relaxed, err := s.readOrigin(ctx, exact.Inputs)
@@ -110,7 +118,18 @@ func (s *server) getConsultation(ctx context.Context, input *consultationPath) (
 		result.Origin, result.Exact.Relaxed = origin, relaxed
 	}
 	result.SetFollowUpLinks(links)
-	return &consultationOutput{result}, nil
+	return &consultationOutput{Body: result}, nil
+}
+
+// readSingleConsultation returns the consultation whose only part is saved.
+func (s *server) readSingleConsultation(ctx context.Context, saved *answer.Record) (*consultationOutput, error) {
+	links, linkErr := s.readFollowUpLinks(ctx, saved)
+	result, err := consultation.New(saved.AnswerJSON(), s.GetDefinitions().Active.Vocabulary.GetCancerTypeName)
+	if err := cmp.Or(linkErr, err); err != nil {
+		return nil, err
+	}
+	result.SetFollowUpLinks(links)
+	return &consultationOutput{Body: result}, nil
 }
 
 // newPartReader returns a Fetch that only reads the saved parts of the consultation of exact, which has exactID.

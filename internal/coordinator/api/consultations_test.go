@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
-	"tolvera.example/oncopool/internal/coordinator/backend/backendtest"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -27,9 +25,6 @@ type gatheringBackend struct {
 }
 
 func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
-	if query.OnStart != nil {
-		query.OnStart()
-	}
 	if record, err := b.Get(ctx, query.ID); err == nil {
 		return record, nil
 	}
@@ -39,7 +34,7 @@ func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*ans
 	case <-time.After(b.getLatency(query)):
 	case <-ctx.Done():
 	}
-	if err := cmp.Or(backendtest.WaitUntilMaySave(ctx, query), ctx.Err()); err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, markUnavailable(err)
 	}
 	if b.save != nil {

@@ -39,9 +39,6 @@ type fakeBackend struct {
 }
 
 func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
-	if err := backendtest.WaitUntilMaySave(ctx, query); err != nil {
-		return nil, err
-	}
 	record := buildRecord(query)
 	_ = backendtest.SaveIndexNames(ctx, b.store, query, record) // only b.failure fails a query
 	b.mutex.Lock()

@@ -58,14 +58,12 @@ const narrowQuery = `{"query_id": "q", "profile": {"cancer_type": "LUAD", "stage
 
 var exactIDs = []string{"q", "q:alive_12m", "q:no_next_treatment_6m"}
 
-func TestNextStepIsAskedDuringTheSave(t *testing.T) {
+func TestSeriesOfAnEarlierMethodTakesEachStepAndReadsAlike(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSavingFixture(t, func(_ backend.Query, proposed *answer.Record) (*answer.Record, error) { return proposed, nil })
-		startedAt := time.Now()
 		first := f.expect(http.StatusOK, f.gateway, postConsultation, narrowQuery, `"is_incomplete":false`).Body.String()
-		stepCount := len(f.backend.records) - len(exactIDs)
-		if elapsed, expected := time.Since(startedAt), time.Duration(1+stepCount)*partGatherTime+partSaveTime; stepCount < 2 || elapsed != expected {
-			t.Errorf("a consultation with %d saved steps took %v, expected at least 2 steps and %v", stepCount, elapsed, expected)
+		if stepCount := len(f.backend.records) - len(exactIDs); stepCount < 2 {
+			t.Errorf("the consultation saved %d steps, expected at least 2", stepCount)
 		}
 		f.expect(http.StatusOK, f.gateway, "GET /v1/queries/q/consultation", "", first)
 	})

@@ -83,10 +83,23 @@ func (s *server) registerQueryOperations() {
 }
 
 func (s *server) submitQuery(ctx context.Context, input *submission) (*documentOutput, error) {
+	return s.submitProfile(ctx, input, false)
+}
+
+// getTimeout returns the time for the gather and the save of a request with the member timeout_ms.
+func getTimeout(timeoutMS *int) time.Duration {
+	if timeoutMS == nil {
+		return subtractResponseMargin(client.MaxTimeout)
+	}
+	return subtractResponseMargin(time.Duration(*timeoutMS) * time.Millisecond)
+}
+
+// submitProfile returns the saved answer of a query or of a consultation.
+func (s *server) submitProfile(ctx context.Context, input *submission, isConsultation bool) (*documentOutput, error) {
 	startedAt := getCaller(ctx).getStartTime()
 	query := backend.Query{
-		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: subtractResponseMargin(client.MaxTimeout),
-		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{},
+		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: getTimeout(input.Body.TimeoutMS),
+		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{}, IsConsultation: isConsultation,
 	}
 	if input.SourceDigest != "" {
 		query.RequestDigest = hashSource(input.SourceDigest)
@@ -98,9 +111,6 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		query.ID = *input.Body.QueryID
 	} else {
 		query.ID = getCaller(ctx).newQueryID()
-	}
-	if input.Body.TimeoutMS != nil {
-		query.Timeout = subtractResponseMargin(time.Duration(*input.Body.TimeoutMS) * time.Millisecond)
 	}
 	lookupContext, cancel := context.WithDeadline(ctx, startedAt.Add(query.Timeout))
 	defer cancel()
@@ -120,13 +130,13 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		return s.completeSubmission(lookupContext, &query, followUp, record)
 	}
 	query.Profile = canonical
+	if isConsultation {
+		query.Profile, _ = query.Definition.PlanConsultation(canonical)
+	}
 	listRecentNames := s.prepareRecentNames(lookupContext, &query)
 	var indexed atomic.Pointer[answer.Record]
 	query.PrepareSave = func(proposed *answer.Record) ([]string, error) {
 		indexed.Store(proposed)
-		if notify := getCaller(ctx).onProposal; notify != nil {
-			notify(proposed)
-		}
 		if followUp == nil {
 			return listRecentNames(), nil
 		}
@@ -276,7 +286,11 @@ func (s *server) checkIndependentAuditor(ctx context.Context, session *auth.Sess
 
 // checkProfileHistory is checkIndependentAuditor for the history under auditor, which is a name of session or one that is linked to it.
 func (s *server) checkProfileHistory(ctx context.Context, session *auth.Session, auditor string, inputs *answer.Inputs) error {
-	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, quota.FormatProfileKey(inputs.Profile))
+	profileKeys := []string{quota.FormatProfileKey(inputs.Profile)}
+	for _, stratum := range inputs.Strata {
+		profileKeys = append(profileKeys, quota.FormatProfileKey(stratum.Profile))
+	}
+	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, profileKeys...)
 	if err != nil {
 		return markUnavailable(err)
 	}

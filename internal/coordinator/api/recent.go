@@ -47,8 +47,8 @@ func (s *server) registerRecentOperation() {
 func (s *server) recordRecentQuery(ctx context.Context, query *backend.Query, record *answer.Record) {
 	requester, queryID := query.Principal.Requester(), query.ID
 	switch {
-	case query.MaySave != nil: // a further query of this coordinator's consultation
-	case query.OnStart != nil || !consultation.IsDerivedID(queryID):
+	case query.IsFurtherQuery:
+	case query.IsConsultation || !consultation.IsDerivedID(queryID):
 		s.recent.AddQuery(requester, queryID)
 	default:
 		go func(inputs answer.Inputs) {
@@ -70,11 +70,11 @@ func (s *server) isFurtherQuery(ctx context.Context, part *answer.Inputs) bool {
 // prepareRecentNames returns a function for the index names that list a new answer by the rules of recordRecentQuery.
 // Its read overlaps with the gather.
 func (s *server) prepareRecentNames(ctx context.Context, query *backend.Query) func() []string {
-	if query.MaySave != nil {
+	if query.IsFurtherQuery {
 		return func() []string { return nil }
 	}
 	requester, queryID, isFurther := query.Principal.Requester(), query.ID, make(chan bool, 1)
-	if query.OnStart == nil && consultation.IsDerivedID(queryID) {
+	if !query.IsConsultation && consultation.IsDerivedID(queryID) {
 		part := &answer.Inputs{QueryID: queryID, Hospital: query.Principal.Hospital, Profile: query.Profile, RequestDigest: query.RequestDigest}
 		go func() { isFurther <- s.isFurtherQuery(ctx, part) }()
 	} else {

@@ -55,10 +55,13 @@ func isRepeat(saved *answer.Inputs, query *backend.Query) bool {
 		return true
 	}
 	savedProfile := saved.Profile
+	if saved.IsConsultation() && query.IsConsultation && query.Profile.IsRegimenLevel() { // The sites may have lacked regimens.
+		savedProfile.TherapyLevel = profile.LevelRegimen
+	}
 	savedProfile.Endpoint = cmp.Or(savedProfile.Endpoint, profile.EndpointResponse)
 	current, err := query.Definition.NormalizeProfile(savedProfile, acceptAnyGene)
 	// The further queries of a consultation have no written form, so they differ as its exact query may from an earlier release's answer.
-	isEarlierPart := query.MaySave != nil && saved.MethodVersion <= answer.MethodVersion4
+	isEarlierPart := query.IsFurtherQuery && saved.MethodVersion <= answer.MethodVersion4
 	if err == nil && (isEarlierPart || saved.MethodVersion <= definition.LastMethodWithoutQualifiers) {
 		return definition.CanBeRecordedAs(query.Profile, current)
 	}

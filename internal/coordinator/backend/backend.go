@@ -41,10 +41,11 @@ type Query struct {
 	Timeout time.Duration
 	// Phases is nil, or holds the durations before PhaseAdmission. Submit sets the others before it returns.
 	Phases *timing.Phases
-	// OnStart may be nil. Submit calls it at most once, when it has asked the sites. The store may still have an answer under the id.
-	OnStart func()
-	// MaySave is nil, or is closed once a new answer may be saved.
-	MaySave <-chan struct{}
+	// IsConsultation asks for the strata of Profile, and so for an answer of method 6. It needs network version 6.
+	// The answer's profile is the one that definition.PlanConsultation returns, and is by class if the sites lack regimens.
+	IsConsultation bool
+	// IsFurtherQuery marks a broader query or another endpoint of a consultation whose exact answer is of an earlier method.
+	IsFurtherQuery bool
 	// PrepareSave is nil, or returns the arguments of kv.Write.SetIndexNames for a new answer. Its only error is ErrDiscarded.
 	PrepareSave func(*answer.Record) (indexNames []string, err error)
 	// MinGatherTime is 0, or the shortest gather after which a silent site counts as late and not as shed.

@@ -1,8 +1,8 @@
-// Package consultation collects the evidence for one patient: the exact answer, the closest broader one
-// and their other endpoints. The web page, through the API, and the terminal both use it.
+// Package consultation presents the evidence for one patient. The web page, through the API, and the terminal both use it.
 //
-// Every part is an ordinary saved query, under an id that is derived from the exact query's. A consultation therefore
-// needs no storage of its own, and a retry at any coordinator continues it.
+// From method 6 on, a consultation is one saved answer, and New only describes it. Before, it was a series of saved
+// queries under ids derived from the first: the exact profile, broader ones, and their other endpoints. Build follows
+// that series. It stays for the consultations that are saved so, and for a network whose version is not yet 6.
 package consultation
 
 import (
@@ -38,8 +38,6 @@ type Request struct {
 	HasAllEndpoints bool
 	// HasFixedLevel keeps a profile at regimen level from being asked at class level too.
 	HasFixedLevel bool
-	// ExactStarted may be nil. It is closed if the exact query is within all limits. Fetch must then save no further query before the exact one.
-	ExactStarted <-chan struct{}
 }
 
 // Consultation is the evidence for one patient.
@@ -80,6 +78,8 @@ type Result struct {
 	profile client.Profile
 	// regimens is nil, or the result by regimen of one by class that has no figures.
 	regimens *Result
+	// answerJSON is nil, or the saved document of Answer.
+	answerJSON []byte
 }
 
 // Step is a saved broader query.
@@ -146,29 +146,12 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	b := &builder{Request: request, Consultation: Consultation{Steps: []Step{}, Notes: []string{}}, fetch: fetch, endpointFetches: map[string]*endpointFetch{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var exact part
-	var err error
-	exactEnded := make(chan struct{})
-	go func() {
-		defer close(exactEnded)
-		exact, err = b.fetchPart(ctx, request.QueryID, request.Interpretation.Profile)
-	}()
-	// The further queries start no earlier, so that a refused query asks no site.
-	asked := request.Interpretation.Profile
-	select {
-	case <-request.ExactStarted:
-	case <-exactEnded:
-		if err != nil {
-			return nil, err
-		}
-		asked = exact.profile
-	}
-	b.startEndpoints(ctx, request.QueryID, asked)
-	chooseLevel := b.startClassLevel(ctx, request.QueryID, asked)
-	<-exactEnded
+	exact, err := b.fetchPart(ctx, request.QueryID, request.Interpretation.Profile)
 	if err != nil {
 		return nil, err
 	}
+	b.startEndpoints(ctx, request.QueryID, exact.profile)
+	chooseLevel := b.startClassLevel(ctx, request.QueryID, exact.profile)
 	b.Profile, b.Exact = exact.answer.Profile, chooseLevel(exact)
 	b.Exact.CancerTypeName = request.Interpretation.CancerTypeName
 	b.startEndpoints(ctx, b.Exact.Answer.QueryID, b.Exact.profile)

@@ -1,12 +1,9 @@
 package consultation
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -61,21 +58,6 @@ func TestClassesLeadIfMostCoursesAreUnlisted(t *testing.T) {
 			t.Errorf("with %d other courses, prefersRegimens is %v", otherCount, actual)
 		}
 	}
-}
-
-func TestRegimenConsultationTakesOneRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		exactStarted, start := make(chan struct{}), time.Now()
-		close(exactStarted)
-		request := Request{QueryID: "q", Interpretation: client.Interpretation{Profile: regimenProfile}, HasAllEndpoints: true, ExactStarted: exactStarted}
-		result := require.Value(Build(t.Context(), request, func(_ context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
-			time.Sleep(time.Second)
-			return &client.Answer{QueryID: queryID, Profile: tumor, Ranking: []client.RankedTherapy{{Therapy: "docetaxel", PatientCount: 100}}}, nil
-		}))
-		if elapsed := time.Since(start); elapsed != time.Second || result.Exact.Endpoints == nil {
-			t.Errorf("the consultation took %v, and has the endpoints %v", elapsed, result.Exact.Endpoints)
-		}
-	})
 }
 
 func TestClassLevelIDsParseAndFit(t *testing.T) {

@@ -1,11 +1,14 @@
 package entry
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -24,6 +27,8 @@ type decider struct {
 	unconfirmed []encodedReply
 	// changedReasonIndexes lists the sites whose siteInbox.reason the gather lacks.
 	changedReasonIndexes []int32
+	// withheldBounds holds the bounds that the sites themselves have stated.
+	withheldBounds map[partPosition]int32
 	// verdict is the result of the last PrepareDecision.
 	verdict verdict
 	// frozenSurvey is set from Progress.NeedsDecision until the next Advance, and deferred holds the responses of that time.
@@ -114,47 +119,81 @@ func (m *Machine) unfreezeQuery(q *Query, now time.Duration) Progress {
 
 func (q *Query) startGather() {
 	sites := q.routes.roster
-	q.gather = q.decoder.packets.NewGather(&answer.Inputs{
-		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), RequestDigest: q.RequestDigest, CreatedAt: q.CreatedAt,
-		Profile: q.Profile, Therapies: q.Definition.ListAssessedRows(q.Profile), Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
-		IsSingleStratum: q.Definition.Vocabulary.IsSingleStratum(q.Profile), PatientBlock: q.Definition.Vocabulary.FindPatientBlock(q.Profile),
-		MethodVersion: q.MethodVersion, NetworkPatientBound: sites.PatientBound,
-	}, q.getBound)
+	inputs := &answer.Inputs{
+		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), RequestDigest: q.RequestDigest,
+		CreatedAt: q.CreatedAt, Profile: q.Profile, Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
+		MethodVersion: answer.MethodVersion, NetworkPatientBound: sites.PatientBound,
+	}
+	for _, stratum := range q.Strata {
+		inputs.Strata = append(inputs.Strata, answer.Stratum{Stratum: stratum})
+	}
+	matched := inputs.ListStrata()[0].Profile
+	inputs.Therapies = q.Definition.ListAssessedRows(matched)
+	inputs.IsSingleStratum = q.Definition.Vocabulary.IsSingleStratum(matched)
+	inputs.PatientBlock = q.Definition.Vocabulary.FindPatientBlock(matched)
+	q.gather = q.decoder.packets.NewGather(inputs, q.getBound)
 	q.gather.DuplicatesBySite, q.gather.AreExactCopies = sites.DuplicatesBySite, sites.AreExactCopies
 }
 
-// getBound returns the lowest bound of a site that the query knows.
-func (q *Query) getBound(siteIndex int) int32 {
-	site, received := q.routes.roster.Sites[siteIndex], &q.sites[siteIndex]
-	if received.boundKind == wire.ItemNone {
+// getBound returns the lowest bound of a site that the query knows for one part.
+func (q *Query) getBound(partIndex, siteIndex int) int32 {
+	site := q.routes.roster.Sites[siteIndex]
+	if bound, isWithheld := q.withheldBounds[partPosition{partIndex, siteIndex}]; isWithheld {
+		return site.AdjustBound(bound)
+	}
+	if q.sites[siteIndex].boundKind == wire.ItemNone {
 		return site.GetMaxBound()
 	}
-	return site.AdjustBound(received.bound)
+	return site.AdjustBound(q.getBounds(siteIndex)[partIndex])
 }
 
 // mergeReply accepts only a registered evidence version. isRosterNewer says whether q.confirmed was read after the reply arrived.
 func (q *Query) mergeReply(encoded encodedReply, isRosterNewer bool) {
-	site := q.routes.roster.Sites[encoded.siteIndex]
-	reply, err := q.gather.ParseReply(encoded.siteIndex, encoded.data)
+	siteName := q.routes.roster.Sites[encoded.siteIndex].Name
+	var buffer [profile.MaxStratumCount]*evidence.Reply
+	parts := buffer[:q.getPartCount()]
+	version, err := q.parseParts(encoded, parts)
 	// An unreadable registration has no version to compare with.
-	if known := q.routes.roster.EvidenceVersions[encoded.siteIndex]; err == nil && reply.Packet.EvidenceVersion > known && known != 0 {
-		version := reply.Packet.EvidenceVersion
+	if known := q.routes.roster.EvidenceVersions[encoded.siteIndex]; err == nil && version > known && known != 0 {
 		if !isRosterNewer {
 			q.unconfirmed = append(q.unconfirmed, encoded)
 			q.gather.MergeInvalid(encoded.siteIndex)
 			return
 		}
-		if registered := q.confirmed.FindSite(site.Name).EvidenceVersion; version > registered {
+		if registered := q.confirmed.FindSite(siteName).EvidenceVersion; version > registered {
 			err = fmt.Errorf("evidence version %d is above the registered version %d", version, registered)
 		}
 	}
-	if err == nil {
-		err = q.acceptWithheld(encoded.siteIndex, reply)
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = q.acceptWithheld(partPosition{index, encoded.siteIndex}, parts[index])
 	}
 	if err != nil {
-		q.decoder.onInvalidReply(site.Name, err)
+		q.decoder.onInvalidReply(siteName, err)
 		q.gather.MergeInvalid(encoded.siteIndex)
 		return
 	}
-	q.gather.Merge(encoded.siteIndex, reply)
+	q.gather.Merge(encoded.siteIndex, parts...)
+}
+
+// parseParts decodes encoded into parts, and returns their highest evidence version.
+func (q *Query) parseParts(encoded encodedReply, parts []*evidence.Reply) (version uint64, err error) {
+	var encodedParts [profile.MaxStratumCount][]byte
+	if err := wire.SplitParts(encoded.data, encodedParts[:len(parts)]); err != nil {
+		return 0, err
+	}
+	hasFindingPacket := false
+	for index := range parts {
+		if parts[index], err = q.gather.ParseReply(index, encoded.siteIndex, encodedParts[index]); err != nil {
+			return 0, err
+		}
+		version = max(version, parts[index].Packet.EvidenceVersion)
+		if len(parts) == 1 || parts[index].State != evidence.Included || !q.Strata[index].Role.HasFindings() {
+			continue
+		}
+		if hasFindingPacket && q.Strata[index].Role == profile.RoleAnyLine {
+			return 0, errors.New("the site sent a packet for any line beside one for a line, so its patients would count twice")
+		}
+		hasFindingPacket = true
+	}
+	return version, nil
 }

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -17,6 +16,8 @@ type inbox struct {
 	// sites follows the roster. repliedCount counts those with a reply, and unreportedCount those without any status.
 	sites                         []siteInbox
 	repliedCount, unreportedCount int
+	// bounds has, for each site in turn, the reported bound of each part. See siteInbox.boundKind.
+	bounds []int32
 	// nextReplyDueAt is one round and a grace after the last reply.
 	nextReplyDueAt time.Duration
 	tokens         wire.Tokens
@@ -32,24 +33,37 @@ type inbox struct {
 
 var itemPool arena.Pool[byte]
 
+func newInbox(siteCount, partCount int) inbox {
+	return inbox{
+		sites: make([]siteInbox, siteCount), bounds: make([]int32, siteCount*partCount),
+		unreportedCount: siteCount, items: arena.Arena[byte]{Pool: &itemPool},
+	}
+}
+
 type siteInbox struct {
 	// replyNumber is 1 more than the index of the site's first reply, or 0.
 	replyNumber int32
 	// firstRequestIndex is 0 until the site is asked again for unpaid evidence. The replies to earlier requests are then ignored.
 	firstRequestIndex int32
-	bound             int32
-	boundKind         wire.ItemKind
-	isReported        bool
-	// isReserveOpen is set if the last further request was for a rare profile.
-	isReserveOpen bool
-	failure       siteFailure
+	// boundKind is wire.ItemNone until a relay has reported the site's bounds.
+	boundKind  wire.ItemKind
+	isReported bool
+	// furtherRequestCount is 0, or the length of furtherDemands when the site was last asked again.
+	furtherRequestCount int
+	failure             siteFailure
 	// reason is the last one that the gather was given for a site without a reply.
 	reason evidence.Reason
 }
 
-func (b *inbox) setBound(site *siteInbox, kind wire.ItemKind, data []byte) {
-	if bound, byteCount := binary.Uvarint(data); byteCount > 0 && site.boundKind != wire.ItemBound {
-		site.bound, site.boundKind, b.isDecided = int32(min(bound, evidence.UnknownBound)), kind, false
+func (b *inbox) getBounds(siteIndex int) []int32 {
+	partCount := len(b.bounds) / len(b.sites)
+	return b.bounds[siteIndex*partCount:][:partCount]
+}
+
+func (b *inbox) setBounds(siteIndex int, kind wire.ItemKind, data []byte) {
+	if site := &b.sites[siteIndex]; site.boundKind != wire.ItemBound && wire.ParseBounds(data, b.getBounds(siteIndex)) {
+		site.boundKind = kind
+		b.isDecided = false
 	}
 }
 
@@ -93,7 +107,7 @@ func (q *Query) addItems(arrived *arrival) error {
 		if position < len(sent.targets) {
 			q.addItem(sent, int(response.RequestIndex), position, kind, data)
 		} else if kind == wire.ItemBound || kind == wire.ItemCoarseBound {
-			q.setBound(&q.sites[sent.boundIndexes[position-len(sent.targets)]], kind, data)
+			q.setBounds(sent.boundIndexes[position-len(sent.targets)], kind, data)
 		}
 	})
 	if q.trace != nil {
@@ -134,7 +148,7 @@ func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.Ite
 	case wire.ItemToken:
 		b.tokens.Add(siteIndex, data)
 	case wire.ItemBound, wire.ItemCoarseBound:
-		b.setBound(site, kind, data)
+		b.setBounds(siteIndex, kind, data)
 	case wire.ItemReply:
 		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
 			return

@@ -1,14 +1,13 @@
 package entry
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/arena"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -16,7 +15,7 @@ import (
 // Query is one query in a Machine. Its owner sets the exported fields and calls, in this order:
 //
 //  1. Admit, and waits until IsAdmitted;
-//  2. Start, and meanwhile reads the current roster from the store;
+//  2. Plan and Start, and meanwhile reads the current roster from the store;
 //  3. ConfirmRoster;
 //  4. Advance, and what its Progress asks for, until that has a result;
 //  5. NewRecord, and saves the record;
@@ -24,10 +23,10 @@ import (
 type Query struct {
 	backend.Query
 	CreatedAt time.Time
-	// MethodVersion is that of answer.Inputs.
-	MethodVersion int
-	// Demand is that of the first requests.
-	Demand withholding.Demand
+	// Strata is empty in a query. Demands has that of the first requests for each part. Plan sets both.
+	// Without Demands, the query needs every packet.
+	Strata  []profile.Stratum
+	Demands []withholding.Demand
 	// Notify asks the owner to check IsAdmitted or to call Advance. It must not block or call the machine.
 	Notify func()
 
@@ -51,6 +50,8 @@ type scatter struct {
 	routes *routes
 	// repeatedBody is that of the last further request for unpaid evidence.
 	body, repeatedBody []byte
+	// furtherDemands holds the demands of each such request.
+	furtherDemands [][]withholding.Demand
 	// requests starts with one for each of routes.plans. extraPaths is nil, or lists each site's positions in the later ones.
 	requests   []request
 	extraPaths [][]path
@@ -141,12 +142,15 @@ func (q *Query) releaseMemory() {
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
 	m.lastQueryID++
+	if q.Demands == nil {
+		q.Demands = make([]withholding.Demand, q.getPartCount())
+	}
 	m.compareRelays(now)
 	planned := m.getRoutes(sites, now)
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
-		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites), items: arena.Arena[byte]{Pool: &itemPool}},
-		body:  q.encodeBody(planned.adjustDemand(q.Demand, now)),
+		inbox: newInbox(len(sites.Sites), q.getPartCount()),
+		body:  q.encodeBody(planned.adjustDemands(q.Demands, now)),
 	}
 	m.queries[q.id], q.decoder = q, &m.decoder
 	m.relayDelays.recordStart(q)
@@ -157,14 +161,6 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 			q.plannedCount++
 		}
 	}
-}
-
-func (q *Query) encodeBody(demand withholding.Demand) []byte {
-	digest := sha256.Sum256([]byte(q.ID))
-	return wire.AppendRequestBody(nil, &wire.Request{
-		QueryHash: wire.QueryHash(digest[:]), Definition: q.Definition.ID, IsUnlimited: q.Principal.Unlimited,
-		Requester: []byte(q.Principal.Requester()), Parts: []wire.Part{{ProfileKey: q.Profile.AppendKey(nil), Demand: demand}},
-	})
 }
 
 // ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked

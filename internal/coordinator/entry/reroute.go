@@ -232,7 +232,7 @@ func (m *Machine) requestBounds(q *Query, now time.Duration) (lacksBound bool) {
 	var heldRegion string
 	for index, site := range q.routes.roster.Sites {
 		kind := q.sites[index].boundKind
-		if kind == wire.ItemBound || kind == wire.ItemCoarseBound && !q.tokens.IsComplete() || q.gather.IsHeard(index) || !site.IsCatalogCurrent || q.getBound(index) == 0 {
+		if kind == wire.ItemBound || kind == wire.ItemCoarseBound && !q.tokens.IsComplete() || !site.IsCatalogCurrent || !q.gather.NeedsBound(index) {
 			continue
 		}
 		if m.isBehindBacklog(q, index, now) {

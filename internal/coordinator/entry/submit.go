@@ -11,7 +11,6 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -55,7 +54,7 @@ func (e *Entry) Submit(clientContext context.Context, submitted backend.Query) (
 		}
 	}
 	notified := make(chan struct{}, 1)
-	q := &Query{Query: submitted, CreatedAt: time.Now(), MethodVersion: answer.GetMethodVersion(config.GetNetworkVersion()), Notify: func() {
+	q := &Query{Query: submitted, CreatedAt: time.Now(), Notify: func() {
 		select {
 		case notified <- struct{}{}:
 		default:
@@ -95,16 +94,14 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	}
 	// The prepare of the write, the read of the roster and the requests to the sites overlap.
 	write := e.Store.Begin(ctx, answerKeyPrefix+q.ID)
-	write.PrefetchBases(answer.ListChunkFamilies(q.Profile, len(e.Mirror.GetRoster().Sites)))
+	sites := e.Mirror.GetRoster()
+	q.Plan(sites, e.Catalogs.GetEstimator(sites))
+	write.PrefetchBases(answer.ListChunkFamilies(q.Profile, q.Strata, len(sites.Sites)))
 	var startError error
 	if q.Timeout < minTimeout {
 		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", q.Timeout.Milliseconds(), minTimeout.Milliseconds())
 	} else {
-		q.Demand = e.stateDemand(q)
 		e.runLocked(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
-		if q.OnStart != nil {
-			q.OnStart()
-		}
 		startError = e.confirmRoster(ctx, q)
 	}
 	switch existing, err := write.AwaitExisting(ctx); {
@@ -123,15 +120,6 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	q.startPhase(timing.PhaseCompute)
 	record := q.NewRecord(closedBy)
 	q.startPhase(timing.PhaseSave)
-	if q.MaySave != nil {
-		// The wait for another query is no load, and its duration would pass for a queue.
-		e.runLocked(func(now time.Duration) { e.machine.returnCredit(q, true, now) })
-		select {
-		case <-q.MaySave:
-		case <-ctx.Done():
-			return nil, backend.GatherError{Cause: fmt.Errorf("wait for the consultation's exact query: %w", ctx.Err())}
-		}
-	}
 	if q.PrepareSave != nil {
 		indexNames, err := q.PrepareSave(record)
 		if err != nil {

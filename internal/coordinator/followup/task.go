@@ -173,7 +173,7 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 			Hospital: inputs.Hospital, Subject: strings.TrimPrefix(inputs.Requester, inputs.Hospital+"/"),
 			Role: auth.RoleClinician, Unlimited: p.grant.IsUnlimited,
 		},
-		Timeout: client.MaxTimeout, IsBackground: true,
+		Timeout: client.MaxTimeout, IsBackground: true, IsConsultation: inputs.IsConsultation(),
 		PrepareSave: func(candidate *answer.Record) ([]string, error) {
 			now, hasChanged := w.GetTime(), isChanged(first, candidate, definition.Definition)
 			if !t.acceptCandidate(first, candidate, hasChanged, t.expiresAt.Sub(now)) {

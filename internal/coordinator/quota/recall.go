@@ -130,15 +130,18 @@ func awaitLeaseReturns(ctx context.Context, store kv.Client, accountName string)
 	}
 }
 
-// HasQueried reports whether the history of requesterName holds profileKey, at any age. Otherwise isUnknown
+// HasQueried reports whether the history of requesterName holds one of profileKeys, at any age. Otherwise isUnknown
 // reports that it may be among the profiles of a lease that a failed coordinator did not return.
-func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey string) (hasQueried, isUnknown bool, err error) {
+func (l *Limiter) HasQueried(ctx context.Context, requesterName string, profileKeys ...string) (hasQueried, isUnknown bool, err error) {
 	if err := l.waitForMigration(ctx); err != nil {
 		return false, false, err
 	}
 	for _, name := range l.spellings.listNames(requesterName) {
 		stored, err := l.readCompleteHistory(ctx, name)
-		if containsProfile(stored.admissions, hashProfile(name, profileKey), time.Now(), math.MaxInt64) {
+		isAdmitted := func(profileKey string) bool {
+			return containsProfile(stored.admissions, hashProfile(name, profileKey), time.Now(), math.MaxInt64)
+		}
+		if slices.ContainsFunc(profileKeys, isAdmitted) {
 			return true, false, nil
 		} else if err != nil {
 			return false, false, err

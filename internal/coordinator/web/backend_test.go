@@ -109,9 +109,6 @@ func (b *fakeBackend) listQueries() []backend.Query {
 }
 
 func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
-	if err := backendtest.WaitUntilMaySave(ctx, query); err != nil {
-		return nil, err
-	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queries = append(b.queries, query)

@@ -1,6 +1,9 @@
 package answer
 
-import "tolvera.example/oncopool/internal/method/evidence"
+import (
+	"tolvera.example/oncopool/internal/method/decision"
+	"tolvera.example/oncopool/internal/method/evidence"
+)
 
 // A method version identifies the operations, the constants and the document layout.
 const (
@@ -9,12 +12,11 @@ const (
 	MethodVersion3 = 3
 	MethodVersion4 = 4
 	MethodVersion5 = 5
+	// MethodVersion6 is that of a consultation from network version 6 on.
+	MethodVersion6 = decision.MethodVersion
 	// MethodVersion is that of a new query.
 	MethodVersion = MethodVersion5
 )
-
-// GetMethodVersion returns the newest method version that every node of a network with networkVersion can read.
-func GetMethodVersion(networkVersion int) int { return min(networkVersion, MethodVersion) }
 
 // The minimums below which an answer has no figures.
 const (

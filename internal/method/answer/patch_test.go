@@ -63,7 +63,7 @@ func TestLateSitesCostNoNewChunk(t *testing.T) {
 			t.Errorf("chunk %d is new", index)
 		}
 	}
-	if expected := answer.ListChunkFamilies(inputs.Profile, len(inputs.Sites)); len(body) > 2000 || !slices.Equal(families, expected) {
+	if expected := answer.ListChunkFamilies(inputs.Profile, nil, len(inputs.Sites)); len(body) > 2000 || !slices.Equal(families, expected) {
 		t.Errorf("the body has %d bytes; families are %x, expected %x", len(body), families, expected)
 	}
 }

@@ -22,8 +22,6 @@ type Record struct {
 // documents is the part of a Record that depends on its method version.
 type documents interface {
 	RenderPackets() []byte
-	// Encode returns the stored form. family is equal for the queries of one profile.
-	Encode(answerJSON []byte, family uint64, getBase func(family uint64) []byte) (body []byte, chunks [][]byte)
 	// Verify returns nil only if the arguments are the record's documents, apart from whitespace between JSON tokens.
 	Verify(answerJSON, packetsJSON []byte) error
 }
@@ -31,6 +29,9 @@ type documents interface {
 // NewRecord renders the answer of decision, which Decide returned for inputs. The record keeps
 // both, so the caller must not modify them afterwards.
 func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
+	if inputs.IsConsultation() {
+		return newConsultationRecord(inputs, decision, closedBy)
+	}
 	rendered := frozen.NewRecord(NewQuery(inputs, decision.Warnings, closedBy), decision.frozenDecision)
 	return &Record{
 		Inputs: inputs, Decision: decision, ClosedBy: closedBy, documents: rendered, answerJSON: rendered.RenderAnswer(),
@@ -41,6 +42,7 @@ func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
 func (r *Record) Release() {
 	if r.OnRelease != nil {
 		r.Inputs.Sites = nil
+		r.Inputs.Strata = nil
 		r.documents = nil
 		r.OnRelease()
 	}
@@ -65,15 +67,12 @@ func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) froze
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
 			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
-		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.SiteTable,
+		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.getSiteTable().queries(),
 		Requester: inputs.Requester, RequestDigest: inputs.RequestDigest,
 		Warnings: convertItems(warnings, func(w profile.Warning) frozen.Warning { return frozen.Warning(w) }),
 	}
 	if p.IsRegimenLevel() {
 		query.Drugs = convertItems(inputs.Therapies, eligibility.Therapy.ListDrugNames)
-	}
-	if query.SiteTable == nil {
-		query.SiteTable = NewSiteTable(inputs.Sites)
 	}
 	return query
 }
@@ -86,13 +85,13 @@ func newRecordedInputs(q *frozen.Query) *Inputs {
 	}
 	return &Inputs{
 		MethodVersion: q.MethodVersion, QueryID: q.QueryID, Hospital: q.Hospital, Requester: q.Requester, RequestDigest: q.RequestDigest,
-		CreatedAt: q.CreatedAt, Sites: q.Sites, SiteTable: q.SiteTable,
+		CreatedAt: q.CreatedAt, Sites: q.Sites,
 		Profile: profile.Profile{
 			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: profile.Endpoint(p.Endpoint),
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
 			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
-		Therapies: convertItems(q.Therapies, func(name string) eligibility.Therapy { return eligibility.Therapy{Name: name} }),
+		Therapies: newNamedTherapies(q.Therapies),
 	}
 }
 
@@ -104,6 +103,10 @@ func newDecodedRecord(decoded *frozen.Record, answerJSON []byte) *Record {
 		Inputs: newRecordedInputs(&decoded.Query), Decision: decision, ClosedBy: decoded.ClosedBy,
 		documents: decoded, answerJSON: answerJSON,
 	}
+}
+
+func newNamedTherapies(names []string) []eligibility.Therapy {
+	return convertItems(names, func(name string) eligibility.Therapy { return eligibility.Therapy{Name: name} })
 }
 
 func listTherapyNames(therapies []eligibility.Therapy) []string {

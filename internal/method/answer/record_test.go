@@ -157,7 +157,7 @@ func TestAnswerIsIndependentOfOrderDuplicatesAndRelays(t *testing.T) {
 		startGather := func() (*gather.Gather, *answer.Inputs) {
 			inputs := *source
 			inputs.Sites = slices.Clone(source.Sites)
-			return gather.New(&inputs, func(index int) int32 { return source.Sites[index].Bound }), &inputs
+			return gather.New(&inputs, func(_, index int) int32 { return source.Sites[index].Bound }), &inputs
 		}
 		renderThroughRelays := func(relays [][]delivery) []byte {
 			entry, inputs := startGather()

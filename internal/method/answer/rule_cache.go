@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/frozen"
@@ -15,7 +16,8 @@ import (
 type RuleCache struct {
 	mutex sync.Mutex
 	ruleResults
-	sums frozen.SumCache
+	sums         frozen.SumCache
+	consultation atomic.Pointer[consultationRules]
 }
 
 type ruleResults struct {
@@ -28,10 +30,13 @@ type ruleResults struct {
 	hasWarnings bool
 }
 
+func isSameList(a, b []eligibility.Therapy) bool {
+	return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0]
+}
+
 // selectInputs empties the cache unless it is for the profile and the therapies of inputs.
 func (c *RuleCache) selectInputs(inputs *Inputs) {
-	isSameList := len(c.therapies) > 0 && len(c.therapies) == len(inputs.Therapies) && &c.therapies[0] == &inputs.Therapies[0]
-	if !isSameList || !reflect.DeepEqual(&c.profile, &inputs.Profile) {
+	if !isSameList(c.therapies, inputs.Therapies) || !reflect.DeepEqual(&c.profile, &inputs.Profile) {
 		c.ruleResults = ruleResults{profile: inputs.Profile, therapies: inputs.Therapies}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // The results of VerifyAssessments for documents that it can neither confirm nor refute.
@@ -31,21 +32,37 @@ func VerifyAssessments(answerJSON, packetsJSON []byte, network *definition.Defin
 	if err != nil {
 		return err
 	}
-	query := packets.query
-	if err := checkRulesVersion(packetsJSON, query.MethodVersion, network); err != nil {
+	inputs := packets.Inputs
+	if err := checkRulesVersion(packetsJSON, inputs.MethodVersion, network); err != nil {
 		return err
 	}
-	inputs := newRecordedInputs(query)
-	inputs.Therapies = network.ListAssessedRows(inputs.Profile)
-	if !slices.Equal(listTherapyNames(inputs.Therapies), query.Therapies) {
+	recordedNames, assessed := listTherapyNames(inputs.Therapies), inputs.ListStrata()[0].Profile
+	inputs.Therapies = network.ListAssessedRows(assessed)
+	if !slices.Equal(listTherapyNames(inputs.Therapies), recordedNames) {
 		return fmt.Errorf("%w: the therapies are not those of the recorded rules_version", ErrMismatch)
 	}
-	inputs.IsSingleStratum, inputs.PatientBlock = network.Vocabulary.IsSingleStratum(inputs.Profile), network.Vocabulary.FindPatientBlock(inputs.Profile)
-	recomputed := NewRecord(inputs, Decide(inputs), query.ClosedBy)
+	if inputs.IsConsultation() && !hasPlannedStrata(inputs, network) {
+		return fmt.Errorf("%w: the strata are not those that the recorded rules_version gives for the profile", ErrMismatch)
+	}
+	inputs.IsSingleStratum = network.Vocabulary.IsSingleStratum(assessed)
+	inputs.PatientBlock = network.Vocabulary.FindPatientBlock(assessed)
+	recomputed := NewRecord(inputs, Decide(inputs), packets.ClosedBy)
 	if err := recomputed.documents.Verify(answerJSON, packetsJSON); err != nil {
 		return fmt.Errorf("under the clinical rules: %w", err)
 	}
 	return nil
+}
+
+// hasPlannedStrata reports whether the strata of inputs are those of its profile.
+// Which other endpoints a consultation asks for depends on the sites of its time.
+func hasPlannedStrata(inputs *Inputs, network *definition.Definition) bool {
+	_, planned := network.PlanConsultation(inputs.Profile)
+	endpoints := convertItems(inputs.Strata, func(stratum Stratum) profile.Endpoint { return stratum.Profile.Endpoint })
+	planned = definition.AddOtherEndpoints(planned, slices.Compact(endpoints))
+	return planned[0].Profile.Equal(inputs.Strata[0].Profile) &&
+		slices.EqualFunc(planned, inputs.Strata, func(expected profile.Stratum, actual Stratum) bool {
+			return expected.Role == actual.Role && expected.Profile.Key() == actual.Profile.Key()
+		})
 }
 
 // checkRulesVersion returns nil if the packets document records the rules that this release applies under network.

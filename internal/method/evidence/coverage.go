@@ -1,5 +1,10 @@
 package evidence
 
+import "errors"
+
+// ErrMismatch reports well-formed documents of an answer that its method does not reproduce from their packets.
+var ErrMismatch = errors.New("verification failed")
+
 // The minimums below which an answer has no figures.
 const (
 	RequiredSiteCoverage     = 0.8
@@ -14,8 +19,10 @@ const MaxWithheldPercent = 5
 type Coverage struct {
 	// SiteCount omits the duplicates.
 	SiteCount, HeardSiteCount, PacketCount int
-	SentCount, UnsentBound                 int64
-	HasUnknownBound                        bool
+	// PendingSiteCount counts those of SiteCount that are not heard, and still can be.
+	PendingSiteCount       int
+	SentCount, UnsentBound int64
+	HasUnknownBound        bool
 }
 
 // SumCoverage returns the coverage of sites.
@@ -31,6 +38,8 @@ func SumCoverage(sites []SiteResult) (c Coverage) {
 		}
 		if site.IsHeard() {
 			c.HeardSiteCount++
+		} else if site.CanReply && site.Reason != ReasonDuplicate {
+			c.PendingSiteCount++
 		}
 		if site.State == Included {
 			c.PacketCount++

@@ -33,12 +33,6 @@ func ListTherapyNames(mask uint64, therapies []string) []string {
 // DescribeUnstatedTarget returns the sentence of a headline that escalates because the profile is silent on genes.
 func DescribeUnstatedTarget(genes string) string { return suggestion.DescribeUnstatedTarget(genes) }
 
-// IsSiteCoveragePending reports whether the site coverage is not met yet and still can be. It needs no bounds.
-func IsSiteCoveragePending(sites []evidence.SiteResult) bool {
-	sums := tally.New(suggestion.MethodVersion5, sites, 0)
-	return sums.IsSiteCoveragePending()
-}
-
 // DecidePendingCoverage returns nil unless the evidence coverage is not met yet and still can be.
 // A decision would then only advise to wait, so the result has just that advice and the coverages.
 func DecidePendingCoverage(sites []evidence.SiteResult) *Result {

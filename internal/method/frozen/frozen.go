@@ -93,9 +93,6 @@ func readDecision(reader *varint.Reader, q *Query) (document.Renderer, error) {
 	return versioned.ReadDecision(reader, q)
 }
 
-// ErrMismatch reports well-formed documents that the method does not reproduce.
-var ErrMismatch = document.ErrMismatch
-
 // ParsePackets returns the inputs in a packets document.
 func ParsePackets(packetsJSON []byte) (*Query, error) { return document.ParsePackets(packetsJSON) }
 

@@ -21,11 +21,11 @@ func gatherReplies(cache *gather.PacketCache, source *answer.Inputs) *answer.Rec
 	if inputs.Sites = slices.Clone(source.Sites); cache != nil {
 		newGather = cache.NewGather
 	}
-	g := newGather(&inputs, func(index int) int32 { return source.Sites[index].Bound })
+	g := newGather(&inputs, func(_, index int) int32 { return source.Sites[index].Bound })
 	for index, site := range source.Sites {
 		if reply := &site.Reply; site.IsHeard() {
 			if cache != nil {
-				reply = require.Value(g.ParseReply(index, evidence.AppendReply(nil, reply)))
+				reply = require.Value(g.ParseReply(0, index, evidence.AppendReply(nil, reply)))
 			}
 			g.Merge(index, reply)
 		}
@@ -118,7 +118,7 @@ func TestCachedPacketIsValidatedAgainUnderOtherTherapies(t *testing.T) {
 	index := slices.IndexFunc(source.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Included })
 	data := evidence.AppendReply(nil, &source.Sites[index].Reply)
 	source.Therapies = source.Therapies[1:]
-	_, err := cache.NewGather(source, nil).ParseReply(index, data)
+	_, err := cache.NewGather(source, nil).ParseReply(0, index, data)
 	require.ErrorContains(t, err, "12 therapies, expected 11")
 }
 
@@ -134,7 +134,7 @@ func BenchmarkAnswer(b *testing.B) {
 		encodeAnswer := func(cache *gather.PacketCache) ([]byte, [][]byte) {
 			g := cache.NewGather(new(*source), nil)
 			for index, data := range replies {
-				g.Merge(index, require.Value(g.ParseReply(index, data)))
+				g.Merge(index, require.Value(g.ParseReply(0, index, data)))
 			}
 			_, closedBy := g.TryClose(true)
 			record := g.NewRecord(closedBy)

@@ -23,29 +23,57 @@ func (g *Gather) countDuplicatesOnce() *answer.Inputs {
 			order = append(order, index)
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return compareMembers(&inputs.Sites[a], &inputs.Sites[b]) })
-	resolved := *inputs
-	resolved.Sites = slices.Clone(inputs.Sites)
-	isVisited := make([]bool, len(inputs.Sites))
+	slices.SortStableFunc(order, g.compareSites)
+	resolved := inputs.CloneSites()
+	resolvedStrata := resolved.ListStrata()
+	isVisited, isCovered := make([]bool, len(inputs.Sites)), make([]bool, len(inputs.Sites))
 	for _, index := range order {
 		isVisited[index] = true
-		if resolved.Sites[index].Reason == evidence.ReasonDuplicate {
+		if isCovered[index] {
 			continue
 		}
 		for _, other := range duplicatesBySite[index] {
-			if isVisited[other] {
-				continue
-			}
-			original, site := &inputs.Sites[other], &resolved.Sites[other]
-			uncoveredCount, canStandFor := countUncoveredPatients(original, &inputs.Sites[index], g.AreExactCopies != nil && g.AreExactCopies(index, other))
-			if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
-				site.Reply, site.IsHeardDuplicate = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}, original.IsHeard()
-				site.Bound, site.CanReply, site.IsRequestShed = uncoveredCount, original.CanReply && uncoveredCount > 0, original.IsRequestShed && uncoveredCount > 0
-				awaitCopy(&resolved.Sites[index], original)
+			isExactCopy := g.AreExactCopies != nil && g.AreExactCopies(index, other)
+			for stratumIndex := 0; stratumIndex < len(g.strata) && !isVisited[other]; stratumIndex++ {
+				if coverDuplicate(g.strata[stratumIndex].Sites, resolvedStrata[stratumIndex].Sites, index, other, isExactCopy) {
+					isCovered[other] = true
+				}
 			}
 		}
 	}
-	return &resolved
+	return resolved
+}
+
+// coverDuplicate lets the site at countedIndex stand for the one at duplicateIndex in one stratum, and reports whether it can.
+// It reads sites and modifies resolved.
+func coverDuplicate(sites, resolved []evidence.SiteResult, countedIndex, duplicateIndex int, isExactCopy bool) bool {
+	original, site := &sites[duplicateIndex], &resolved[duplicateIndex]
+	uncoveredCount, canStandFor := countUncoveredPatients(original, &sites[countedIndex], isExactCopy)
+	if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
+		site.Reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}
+		site.IsHeardDuplicate = original.IsHeard()
+		site.Bound = uncoveredCount
+		site.CanReply = original.CanReply && uncoveredCount > 0
+		site.IsRequestShed = original.IsRequestShed && uncoveredCount > 0
+		awaitCopy(&resolved[countedIndex], original)
+	}
+	return canStandFor
+}
+
+// compareSites puts the site that counts first: one with a packet, and then by the first stratum in which they differ.
+// The order is the same for all strata, so that only one of two duplicates has packets.
+func (g *Gather) compareSites(firstIndex, secondIndex int) (order int) {
+	if hasFirst := g.hasPacket(firstIndex); hasFirst != g.hasPacket(secondIndex) {
+		if hasFirst {
+			return -1
+		}
+		return 1
+	}
+	for index := 0; index < len(g.strata) && order == 0; index++ {
+		sites := g.strata[index].Sites
+		order = compareMembers(&sites[firstIndex], &sites[secondIndex])
+	}
+	return order
 }
 
 // awaitCopy lets a site that has replied, and sends the rest of its evidence at most from its reserve, stand for the outstanding request to its duplicate.
@@ -100,11 +128,13 @@ func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool
 }
 
 // countSurplusCourses returns the courses of packet, by therapy and outcome, that larger lacks beyond their noise.
+// larger is zero if the site that counts has no packet in this stratum.
 func countSurplusCourses(packet, larger *evidence.Packet) int32 {
 	var surplusCount int64
 	for therapy := range packet.Responders {
 		for _, difference := range [...]int64{
-			int64(packet.Responders[therapy] - larger.Responders[therapy]), int64(packet.NonResponders[therapy] - larger.NonResponders[therapy]),
+			int64(packet.Responders[therapy] - evidence.GetCount(larger.Responders, therapy)),
+			int64(packet.NonResponders[therapy] - evidence.GetCount(larger.NonResponders, therapy)),
 		} {
 			const noiseZ = 4
 			if difference > 0 && difference*difference > noiseZ*noiseZ*int64(packet.NoiseVariance+larger.NoiseVariance) {

@@ -1,15 +1,24 @@
-// Package gather holds the rules of a gather: how replies merge and when the gather closes.
-// It has no clock. See journal/closing-rule.md.
+// Package gather holds the rules of a gather: how replies merge and when the gather closes. It has no clock.
+//
+// A gather has strata: one for a query, and several for a consultation. Each has a result for every enrolled site,
+// which starts as pending. A site's reply has a part for each stratum. Invariants:
+//
+//   - A site has one result in each stratum, so a repeated reply changes nothing.
+//   - All packets of a site come from one reply.
+//   - Of two sites with the same records, at most one has packets in a decision.
+//   - A stratum with profile.RoleOtherEndpoint causes no wait and no further request.
+//
+// Read merge.go first, then TryClose here, then withheld.go and duplicates.go. See journal/closing-rule.md.
 package gather
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/withholding"
 )
 
@@ -41,126 +50,92 @@ type Gather struct {
 	// AreExactCopies is nil, or reports whether the duplicates at two indexes have the same records.
 	AreExactCopies func(firstIndex, secondIndex int) bool
 
-	inputs       *answer.Inputs
-	lookUpBound  func(siteIndex int) int32
-	pendingCount int
-	// packetCount counts the sites with a packet, duplicates included.
-	packetCount int
+	inputs      *answer.Inputs
+	strata      []stratum
+	lookUpBound BoundFunc
+	// groups is the result of answer.ListGroups.
+	groups [][]int
 	// decision is the result of answer.Decide for decided, or nil if a site has changed since.
 	decision *answer.Decision
 	decided  *answer.Inputs
 	fits     answer.FitCache
-	// revision is that of decision.
+
+	// cache and rules are nil unless NewGather started the gather. replyBytes sums what ParseReply was given.
+	cache      *PacketCache
+	rules      *profileRules
+	replyBytes int
+}
+
+// stratum is the state of a gather for one profile. Its Sites are those of the gather's inputs.
+type stratum struct {
+	answer.Stratum
+	// revision is that of the gather's decision.
 	revision withholding.Revision
 	// repeatedIndexes lists the sites that have sent a packet, and have not answered a further request.
 	repeatedIndexes []int
 	// withheld holds the sites that withheld a packet, and were asked for it.
 	withheld map[int]withheldPacket
-
-	// memory, cache and rules are nil unless NewGather started the gather. replyBytes sums what ParseReply was given.
-	memory     *workspace
-	cache      *PacketCache
-	rules      *profileRules
-	replyBytes int
-	// cachedPackets is nil unless a PacketCache holds the profile.
+	// memory is nil unless NewGather started the gather, and cachedPackets unless its PacketCache holds the profile.
+	memory        *workspace
 	cachedPackets []atomic.Pointer[cachedPacket]
 }
 
-// New starts a gather in which every site of inputs is pending. It fills in inputs.Sites, which
-// must have their names. It calls lookUpBound for the bound of a site that has sent no packet.
-func New(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
+// BoundFunc returns the bound of a site that has sent no packet for a stratum.
+type BoundFunc func(stratumIndex, siteIndex int) int32
+
+// New starts a gather in which every site of inputs is pending. It fills in inputs.Sites,
+// which must have their names, and gives each further stratum a copy.
+func New(inputs *answer.Inputs, lookUpBound BoundFunc) *Gather {
 	for index := range inputs.Sites {
-		inputs.Sites[index].Reply, inputs.Sites[index].CanReply = evidence.Reply{Reason: evidence.ReasonLate}, true
+		inputs.Sites[index].Reply = evidence.Reply{Reason: evidence.ReasonLate}
+		inputs.Sites[index].CanReply = true
 	}
-	return newPendingGather(inputs, lookUpBound)
-}
-
-func newPendingGather(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
-	return &Gather{inputs: inputs, lookUpBound: lookUpBound, pendingCount: len(inputs.Sites)}
-}
-
-// CountPending returns the number of sites that have not replied and still can.
-func (g *Gather) CountPending() int { return g.pendingCount }
-
-// IsHeard reports whether a site has sent a packet or abstained.
-func (g *Gather) IsHeard(siteIndex int) bool { return g.inputs.Sites[siteIndex].IsHeard() }
-
-// hasReplied reports whether the state of site comes from the site itself.
-func hasReplied(site *evidence.SiteResult) bool {
-	return site.State != evidence.Missing || site.Reason.IsMissingReplyReason() || site.Reason == evidence.ReasonInvalidReply
-}
-
-// SetMissing sets why a site has not replied: it is late, and so pending, or offline or shed. It has no effect once the site has answered its last request.
-func (g *Gather) SetMissing(siteIndex int, reason evidence.Reason) {
-	site := &g.inputs.Sites[siteIndex]
-	if slices.Contains(g.repeatedIndexes, siteIndex) {
-		g.setRequestState(site, reason)
-	} else if !hasReplied(site) && site.Reason != reason {
-		g.setReply(site, &evidence.Reply{Reason: reason})
+	g := newGather(inputs, lookUpBound)
+	g.strata[0].Sites = inputs.Sites
+	for index := 1; index < len(g.strata); index++ {
+		g.strata[index].Sites = slices.Clone(inputs.Sites)
 	}
+	g.bindSites()
+	return g
 }
 
-// Merge adds a site's valid reply. The result does not depend on the order of merges or on duplicates.
-func (g *Gather) Merge(siteIndex int, reply *evidence.Reply) {
-	g.mergeFurtherReply(siteIndex, reply)
-	reply = g.restoreWithheld(siteIndex, reply)
-	if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) || isPreferred(reply, &site.Reply) {
-		g.setReply(site, reply)
+func newGather(inputs *answer.Inputs, lookUpBound BoundFunc) *Gather {
+	strata := inputs.ListStrata()
+	g := &Gather{inputs: inputs, lookUpBound: lookUpBound, strata: make([]stratum, len(strata)), groups: answer.ListGroups(strata)}
+	for index := range strata {
+		g.strata[index].Stratum = strata[index]
+	}
+	return g
+}
+
+// bindSites makes g.inputs refer to the sites of g.strata.
+func (g *Gather) bindSites() {
+	g.inputs.Sites = g.strata[0].Sites
+	for index := range g.inputs.Strata {
+		g.inputs.Strata[index].Sites = g.strata[index].Sites
 	}
 }
 
-// MergeInvalid records a reply that failed validation. The site is missing unless it also sends a valid one.
-func (g *Gather) MergeInvalid(siteIndex int) {
-	g.Merge(siteIndex, &evidence.Reply{Reason: evidence.ReasonInvalidReply})
+// CountPending returns the number of sites that have not answered their last request, and still can.
+func (g *Gather) CountPending() (pendingCount int) {
+	for siteIndex := range g.inputs.Sites {
+		if slices.ContainsFunc(g.strata, func(s stratum) bool { return s.Sites[siteIndex].CanReply }) {
+			pendingCount++
+		}
+	}
+	return pendingCount
 }
 
-func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
-	if site.State == evidence.Included {
-		g.fits = answer.FitCache{Rules: g.fits.Rules}
-		g.packetCount--
+// NeedsBound reports whether a site has a bound above 0 in a deciding stratum, and has sent neither a reply nor that bound.
+func (g *Gather) NeedsBound(siteIndex int) bool {
+	for index := range g.strata {
+		s := &g.strata[index]
+		isStated := s.Sites[siteIndex].IsHeard() || s.withheld[siteIndex].bound > 0
+		if s.Role != profile.RoleOtherEndpoint && !isStated && g.lookUpBound(index, siteIndex) > 0 {
+			return true
+		}
 	}
-	if reply.State == evidence.Included {
-		g.packetCount++
-	}
-	copyReply(&site.Reply, reply)
-	g.decision = nil
-	g.setCanReply(site, reply.Reason == evidence.ReasonLate)
-}
-
-// copyReply touches the large packet only if either reply has one.
-func copyReply(target, source *evidence.Reply) {
-	if target.State == evidence.Included || source.State == evidence.Included {
-		target.Packet = source.Packet
-	}
-	target.State, target.Reason, target.Retry, target.WithheldBound = source.State, source.Reason, source.Retry, source.WithheldBound
-}
-
-func (g *Gather) setCanReply(site *evidence.SiteResult, canReply bool) {
-	if site.CanReply {
-		g.pendingCount--
-	}
-	site.CanReply = canReply
-	if site.CanReply {
-		g.pendingCount++
-	}
-}
-
-// isPreferred is a total order of one site's replies: a packet, a withheld one, another abstention, a refusal and then a
-// failure; among packets a whole one, and then the newer evidence version; and otherwise the order of their encodings.
-func isPreferred(a, b *evidence.Reply) bool {
-	if a.State != b.State {
-		return b.State == evidence.Missing || a.State != evidence.Missing && a.State < b.State
-	}
-	if a.IsWithheld() != b.IsWithheld() {
-		return a.IsWithheld()
-	}
-	if a.IsPartial() != b.IsPartial() {
-		return b.IsPartial()
-	}
-	if a.Packet.EvidenceVersion != b.Packet.EvidenceVersion {
-		return a.Packet.EvidenceVersion > b.Packet.EvidenceVersion
-	}
-	return bytes.Compare(evidence.AppendReply(nil, a), evidence.AppendReply(nil, b)) < 0
+	return false
 }
 
 // TryClose applies the closing rule, once the first round is over. closedBy is empty while the gather
@@ -199,8 +174,8 @@ func (g *Gather) updateDecision(isExpired bool) (pending *answer.Decision) {
 	if g.cache != nil {
 		g.cache.recordDecision(g.rules, g.replyBytes)
 	}
-	g.revision = withholding.Review(g.decided.Sites, g.decision.NeedsWithheld)
-	if len(g.revision.RefusalIndexes) > 0 && len(g.revision.RequestIndexes) == 0 {
+	g.review(g.decision.NeedsWithheld)
+	if requestCount, refusalCount := g.countRevisions(); refusalCount > 0 && requestCount == 0 {
 		g.deriveRefusals()
 	}
 	return nil
@@ -212,7 +187,7 @@ func (g *Gather) GetDecidedInputs() *answer.Inputs { return g.decided }
 // NewRecord returns the record of the decision that TryClose has just returned.
 func (g *Gather) NewRecord(closedBy string) *answer.Record {
 	record := answer.NewRecord(g.decided, g.decision, closedBy)
-	if g.memory != nil {
+	if g.cache != nil {
 		record.OnRelease = g.Release
 	}
 	return record
@@ -220,16 +195,37 @@ func (g *Gather) NewRecord(closedBy string) *answer.Record {
 
 // updateBounds sets the bound of each missing or refusing site, and reports whether one that could still reply may hold cases.
 func (g *Gather) updateBounds() (isHolderPending bool) {
-	for index := range g.inputs.Sites {
-		site := &g.inputs.Sites[index]
-		if site.IsHeard() {
-			isHolderPending = isHolderPending || site.CanReply || site.IsRequestShed
-			continue
+	for stratumIndex := range g.strata {
+		s := &g.strata[stratumIndex]
+		hasPendingHolder := false
+		for index := range s.Sites {
+			site := &s.Sites[index]
+			if site.IsHeard() {
+				hasPendingHolder = hasPendingHolder || site.CanReply || site.IsRequestShed
+				continue
+			}
+			if bound := g.computeBound(stratumIndex, index); bound != site.Bound {
+				site.Bound = bound
+				g.decision = nil
+			}
+			hasPendingHolder = hasPendingHolder || site.Bound > 0 && (site.CanReply || site.Reason == evidence.ReasonShed)
 		}
-		if bound := g.lookUpBound(index); bound != site.Bound {
-			site.Bound, g.decision = bound, nil
-		}
-		isHolderPending = isHolderPending || site.Bound > 0 && (site.CanReply || site.Reason == evidence.ReasonShed)
+		isHolderPending = isHolderPending || hasPendingHolder && s.Role != profile.RoleOtherEndpoint
 	}
 	return isHolderPending
+}
+
+// computeBound needs the current bounds of the earlier strata. A site sends either the packet of any line or those of
+// the strata with its findings before it, so that bound is only what it exceeds theirs by. Their sum then bounds both cases.
+func (g *Gather) computeBound(stratumIndex, siteIndex int) int32 {
+	bound := g.lookUpBound(stratumIndex, siteIndex)
+	if g.strata[stratumIndex].Role != profile.RoleAnyLine || bound >= evidence.UnknownBound {
+		return bound
+	}
+	for index := range stratumIndex {
+		if site := &g.strata[index].Sites[siteIndex]; g.strata[index].Role.HasFindings() && !site.IsHeard() {
+			bound -= site.Bound
+		}
+	}
+	return max(bound, 0)
 }

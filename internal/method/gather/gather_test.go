@@ -22,7 +22,7 @@ func newTestGather(bounds []int32) (*Gather, *answer.Inputs) {
 	for index := range bounds {
 		inputs.Sites[index].Name, inputs.Sites[index].Region = fmt.Sprintf("s%03d", index), "r"
 	}
-	return New(inputs, func(index int) int32 { return bounds[index] }), inputs
+	return New(inputs, func(_, index int) int32 { return bounds[index] }), inputs
 }
 
 // newReply returns an abstention, or a packet in which therapy a clearly leads.

@@ -9,12 +9,15 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (
 	// maxCachedCountPairs is the number of recent profiles times sites times therapies. It bounds the
 	// decoded packets to about 100 MB, of which skewed traffic uses a tenth.
 	maxCachedCountPairs = 256 * 400 * 12
+	// minPairCount stands for the fixed memory of a profile.
+	minPairCount = 400
 	// minCachedUseCount keeps out the profiles whose packets would be evicted before they had paid for their memory.
 	minCachedUseCount = 3
 	// The answer.RuleCache of a profile takes about baseRuleBytes, and a copy of the encoded packets.
@@ -30,12 +33,15 @@ type PacketCache struct {
 	mutex  sync.Mutex
 	recent *simplelru.LRU[uint64, *recentProfile]
 	rules  *simplelru.LRU[uint64, *profileRules]
+	// pairCount sums that of recent.
+	pairCount int
 	// ruleBytes sums the byteCount of rules, and is at most ruleByteLimit.
 	ruleBytes, ruleByteLimit int
 }
 
 type recentProfile struct {
-	useCount int
+	// pairCount is its share of maxCachedCountPairs.
+	useCount, pairCount int
 	// packets is nil, or holds the latest packet at each site index.
 	packets []atomic.Pointer[cachedPacket]
 }
@@ -46,25 +52,50 @@ type profileRules struct {
 	byteCount int
 }
 
-// useProfile counts a query of the profile of inputs, and returns what the cache has of it.
-func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cachedPacket], *profileRules) {
-	key := xxhash.Sum64String(inputs.Profile.Key())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.recent == nil { // NewLRU fails only for a size below 1.
-		c.recent, _ = simplelru.NewLRU[uint64, *recentProfile](1, nil)
+// initialize requires the mutex. NewLRU fails only for a size below 1.
+func (c *PacketCache) initialize() {
+	if c.recent == nil {
+		c.recent, _ = simplelru.NewLRU(math.MaxInt, func(_ uint64, evicted *recentProfile) { c.pairCount -= evicted.pairCount })
 		c.rules, _ = simplelru.NewLRU(math.MaxInt, func(_ uint64, evicted *profileRules) { c.ruleBytes -= evicted.byteCount })
 	}
-	c.recent.Resize(1 + maxCachedCountPairs/max(len(inputs.Sites)*len(inputs.Therapies), 400))
+}
+
+// hashProfile gives a consultation other keys than a query, because its packets have another text.
+func hashProfile(inputs *answer.Inputs, p profile.Profile) uint64 {
+	key := p.AppendKey(make([]byte, 0, 128))
+	if inputs.IsConsultation() {
+		key = append(key, " stratum"...)
+	}
+	return xxhash.Sum64(key)
+}
+
+// usePackets counts a use of a stratum of inputs, and returns nil or the cached packets of its profile.
+func (c *PacketCache) usePackets(inputs *answer.Inputs, matched profile.Profile) []atomic.Pointer[cachedPacket] {
+	key := hashProfile(inputs, matched)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.initialize()
 	recent, isTracked := c.recent.Get(key)
 	if !isTracked {
-		recent = &recentProfile{}
+		recent = &recentProfile{pairCount: max(len(inputs.Sites)*len(inputs.Therapies), minPairCount)}
 		c.recent.Add(key, recent)
+		for c.pairCount += recent.pairCount; c.pairCount > maxCachedCountPairs && c.recent.Len() > 1; {
+			c.recent.RemoveOldest()
+		}
 	}
 	recent.useCount++
 	if recent.useCount >= minCachedUseCount && len(recent.packets) != len(inputs.Sites) {
 		recent.packets = make([]atomic.Pointer[cachedPacket], len(inputs.Sites))
 	}
+	return recent.packets
+}
+
+// useRules returns the cached rules of the profile of inputs.
+func (c *PacketCache) useRules(inputs *answer.Inputs) *profileRules {
+	key := hashProfile(inputs, inputs.Profile)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.initialize()
 	c.ruleByteLimit = min(max(ruleBytesPerSite*len(inputs.Sites), minRuleBytes), maxRuleBytes)
 	rules, isTracked := c.rules.Get(key)
 	if !isTracked {
@@ -72,7 +103,7 @@ func (c *PacketCache) useProfile(inputs *answer.Inputs) ([]atomic.Pointer[cached
 		c.rules.Add(key, rules)
 		c.growRules(rules, baseRuleBytes)
 	}
-	return recent.packets, rules
+	return rules
 }
 
 // recordDecision takes the size of the packets whose sums a decision may have added to rules.

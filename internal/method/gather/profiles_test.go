@@ -13,7 +13,7 @@ func TestRulesOfManyProfilesAreKeptWithinTheirByteLimit(t *testing.T) {
 	var cache PacketCache
 	sites := make([]evidence.SiteResult, 2000)
 	useProfile := func(number, packetBytes int) *profileRules {
-		_, rules := cache.useProfile(&answer.Inputs{Sites: sites, Profile: profile.Profile{CancerType: fmt.Sprint("TYPE", number)}})
+		rules := cache.useRules(&answer.Inputs{Sites: sites, Profile: profile.Profile{CancerType: fmt.Sprint("TYPE", number)}})
 		cache.recordDecision(rules, packetBytes)
 		return rules
 	}

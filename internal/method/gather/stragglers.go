@@ -26,7 +26,16 @@ func AreFewStragglers(stragglerCount, siteCount int) bool {
 
 // NeedsStragglers reports that CanOmitStragglers is false whatever the decision, at a small part of a decision's cost.
 func (g *Gather) NeedsStragglers() bool {
-	return g.packetCount < minStragglerPacketCount && g.updateBounds()
+	return g.countPackets(g.inputs) < minStragglerPacketCount && g.updateBounds()
+}
+
+// countPackets counts those of the strata with the findings.
+func (g *Gather) countPackets(inputs *answer.Inputs) (packetCount int) {
+	strata := inputs.ListStrata()
+	for _, index := range g.groups[0] {
+		packetCount += evidence.SumCoverage(strata[index].Sites).PacketCount
+	}
+	return packetCount
 }
 
 // CanOmitStragglers reports whether a result of TryClose is safe to save before the first round is over.
@@ -34,9 +43,9 @@ func (g *Gather) CanOmitStragglers(decision *answer.Decision, closedBy string) b
 	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
 		return false
 	}
-	if !g.revision.IsEmpty() {
+	if requestCount, refusalCount := g.countRevisions(); requestCount+refusalCount > 0 {
 		return false
 	}
-	isCommon := decision.HasFigures() && len(evidence.ListPackets(g.decided.Sites)) >= minStragglerPacketCount
+	isCommon := decision.HasFigures() && g.countPackets(g.decided) >= minStragglerPacketCount
 	return decision.EvidenceCoverage >= minStragglerCoverage && (isCommon || closedBy == ClosedByComplete)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -39,12 +40,12 @@ func TestOutdatedPacketStaysUnlessAFurtherRequestBringsABetterOne(t *testing.T) 
 	} {
 		g := mergeReplies(make([]int32, 4), newOutdatedReply(24, 4), newReply(60), newReply(60), newReply(60))
 		g.TryClose(false)
-		if indexes, _ := g.ReviseWithheld(); !slices.Equal(indexes, []int{0}) || g.CountPending() != 1 {
+		if indexes := g.ReviseWithheld(make([]withholding.Demand, 1)); !slices.Equal(indexes, []int{0}) || g.CountPending() != 1 {
 			t.Fatalf("%s: the sites %v are asked again, expected site 0", name, indexes)
 		}
 		test.respond(g)
 		decision, _ := g.TryClose(true)
-		indexes, _ := g.ReviseWithheld()
+		indexes := g.ReviseWithheld(make([]withholding.Demand, 1))
 		if actual := g.GetDecidedInputs().Sites[0].Packet.PatientCount; actual != test.expectedPatientCount || !decision.HasFigures() || len(indexes) > 0 {
 			t.Errorf("%s: the packet has %d patients, with the reasons %v and further requests to %v", name, actual, decision.Reasons, indexes)
 		}
@@ -54,7 +55,7 @@ func TestOutdatedPacketStaysUnlessAFurtherRequestBringsABetterOne(t *testing.T) 
 func TestShedFurtherRequestSavesNoEscalation(t *testing.T) {
 	g := mergeReplies(make([]int32, 3), newOutdatedReply(10, 20), newReply(20), newReply(20))
 	g.TryClose(false)
-	g.ReviseWithheld()
+	g.ReviseWithheld(make([]withholding.Demand, 1))
 	g.SetMissing(0, evidence.ReasonShed)
 	decision, _ := g.TryClose(true)
 	require.Equal(t, decision.ShedCouldChangeResult, true)
@@ -65,7 +66,7 @@ func TestLateHolderUndoesDerivedRefusals(t *testing.T) {
 	withheld := &evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: 8, Retry: evidence.RetryIfRare}
 	g := mergeReplies([]int32{80, 0, 0, 0, 0, 0, 0}, nil, newReply(320), newReply(320), newReply(320), withheld, withheld, withheld)
 	decision, closedBy := g.TryClose(false)
-	if indexes, _ := g.ReviseWithheld(); closedBy != "" || len(indexes) > 0 || decision.HasFigures() {
+	if indexes := g.ReviseWithheld(make([]withholding.Demand, 1)); closedBy != "" || len(indexes) > 0 || decision.HasFigures() {
 		t.Fatalf("closed by %q with the reasons %v and requests to %v, expected a wait without figures or requests", closedBy, decision.Reasons, indexes)
 	}
 	g.Merge(0, newReply(80))
@@ -116,7 +117,7 @@ func TestRefusalOfAFurtherRequestKeepsTheWithheldPacket(t *testing.T) {
 	for holderCount, expected := range map[int32]evidence.Reason{2000: evidence.ReasonWithheld, 0: evidence.ReasonRequesterLimit} {
 		g := mergeReplies([]int32{2048, 0, 0, 0, 0}, nil, newReply(100), newReply(100), newReply(100), withheld)
 		g.TryClose(false)
-		if indexes, _ := g.ReviseWithheld(); !slices.Equal(indexes, []int{4}) {
+		if indexes := g.ReviseWithheld(make([]withholding.Demand, 1)); !slices.Equal(indexes, []int{4}) {
 			t.Fatalf("the sites %v are asked again, expected site 4", indexes)
 		}
 		g.Merge(4, &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonRequesterLimit})

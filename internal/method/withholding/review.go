@@ -99,6 +99,30 @@ func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
 	r.takeWhile(evidence.RetryNever, evidence.RetryAlways, r.refusePacket, isExcessive)
 }
 
+func isOpen(site *evidence.SiteResult) bool {
+	return site.IsWithheld() || site.Retry != evidence.RetryNever
+}
+
+// NeedsReview reports whether the result of Review can be other than empty.
+func NeedsReview(sites []evidence.SiteResult) bool {
+	for index := range sites {
+		if isOpen(&sites[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+// RaiseTo returns the demand of a further request after d, if Review has found that it needs revised.
+func (d Demand) RaiseTo(revised Demand) Demand {
+	d.IsCommon = revised.IsCommon
+	d.IsRepeated = revised.IsRepeated
+	d.Floor = 0
+	d.MaxTotalBound = 0
+	d.MaxCoarseBound = 0
+	return d
+}
+
 // Review examines the accounts of a gather whose first round is over. needsAll is answer.Advice.NeedsWithheld of their decision.
 //
 // A rare profile needs every current packet, and so does a result that the unpaid evidence is likely to change. Any other one needs
@@ -107,7 +131,7 @@ func (r *reviewer) limitWithheld(minRetry evidence.Retry) {
 func Review(sites []evidence.SiteResult, needsAll bool) Revision {
 	r := reviewer{sites: sites}
 	for index := range sites {
-		if site := &sites[index]; site.IsWithheld() || site.Retry != evidence.RetryNever {
+		if isOpen(&sites[index]) {
 			r.openIndexes = append(r.openIndexes, index)
 		}
 	}

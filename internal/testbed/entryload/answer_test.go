@@ -34,12 +34,12 @@ func BenchmarkAnswers(b *testing.B) {
 				g := cache.NewGather(&answer.Inputs{
 					QueryID: fmt.Sprint("query-", number), Profile: queried, Therapies: active.ListAssessedRows(queried), Sites: sites, SiteTable: table,
 					IsSingleStratum: active.Vocabulary.IsSingleStratum(queried), PatientBlock: active.Vocabulary.FindPatientBlock(queried),
-				}, func(index int) int32 { return replies[index%cohortCount].bound })
+				}, func(_, index int) int32 { return replies[index%cohortCount].bound })
 				for index := range sites {
 					if random.IntN(100) < 3 {
 						g.SetMissing(index, evidence.ReasonOffline)
 					} else {
-						g.Merge(index, require.Value(g.ParseReply(index, replies[index%cohortCount].data)))
+						g.Merge(index, require.Value(g.ParseReply(0, index, replies[index%cohortCount].data)))
 					}
 				}
 				_, closedBy := g.TryClose(false)

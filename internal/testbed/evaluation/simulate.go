@@ -144,7 +144,7 @@ type outcome struct {
 // times, and after each reply.
 func (s *simulation) run(rule *closingRule) outcome {
 	inputs := s.workload.newInputs(s.query, rule.methodVersion)
-	g := gather.New(inputs, func(siteIndex int) int32 {
+	g := gather.New(inputs, func(_, siteIndex int) int32 {
 		if !rule.usesCatalogs {
 			return 0
 		}

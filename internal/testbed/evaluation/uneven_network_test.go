@@ -83,7 +83,7 @@ func (n *unevenNetwork) closeGather(methodVersion int, faults []fault) (*answer.
 	inputs := &answer.Inputs{
 		MethodVersion: methodVersion, Profile: unevenProfile, IsSingleStratum: true, Therapies: unevenTherapies, Sites: make([]evidence.SiteResult, len(n.replies)),
 	}
-	g := gather.New(inputs, func(site int) int32 { return n.replies[site].Packet.PatientCount })
+	g := gather.New(inputs, func(_, site int) int32 { return n.replies[site].Packet.PatientCount })
 	g.DuplicatesBySite = n.duplicatesBySite
 	mergeReplies := func(merged fault) {
 		for site, siteFault := range faults {

@@ -47,7 +47,7 @@ func (n *budgetNetwork) startGather(conditions []siteCondition) *budgetGather {
 	for index := range inputs.Sites {
 		inputs.Sites[index].Name = fmt.Sprintf("site-%03d", index)
 	}
-	g := &budgetGather{sites: slices.Clone(n.sites), conditions: conditions, hasSentPacket: map[int]bool{}, Gather: gather.New(&inputs, func(index int) int32 {
+	g := &budgetGather{sites: slices.Clone(n.sites), conditions: conditions, hasSentPacket: map[int]bool{}, Gather: gather.New(&inputs, func(_, index int) int32 {
 		return computeBound(&n.sites[index].getCompleteReply().Packet)
 	})}
 	g.DuplicatesBySite, g.AreExactCopies = n.duplicatesBySite, func(int, int) bool { return true }
@@ -105,11 +105,12 @@ func (g *budgetGather) run(demand withholding.Demand, random *rand.Rand) {
 	sendRequests(random.Perm(len(g.sites)))
 	for {
 		decision, closedBy := g.TryClose(len(queues[conditionLate]) == 0)
-		switch indexes, nextDemand := g.ReviseWithheld(); {
+		nextDemands := []withholding.Demand{demand}
+		switch indexes := g.ReviseWithheld(nextDemands); {
 		case len(indexes) > 0:
-			nextDemand.Sections, g.requestCount = demand.Sections, g.requestCount+1
+			g.requestCount++
 			for _, index := range indexes {
-				demands[index] = nextDemand
+				demands[index] = nextDemands[0]
 			}
 			sendRequests(indexes)
 		case closedBy == "":

@@ -96,7 +96,7 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 	}
 	demand = demand.AllowForAbsence(absentBound, totalBound)
 	inputs := n.newInputs(q, answer.MethodVersion)
-	g := gather.New(inputs, func(index int) int32 { return computeBound(&q.replies[index].Packet) })
+	g := gather.New(inputs, func(_, index int) int32 { return computeBound(&q.replies[index].Packet) })
 	askSite := func(index int, demand withholding.Demand) {
 		reply := *chooseReply(index, demand)
 		demand.SetRetry(&reply)
@@ -114,14 +114,15 @@ func (n *withholdingNetwork) runGather(q *query, demand withholding.Demand, faul
 	for isFirstRound := true; ; isFirstRound = false {
 		decision, closedBy := g.TryClose(false)
 		result.isWaiting, result.canOmitStragglers = closedBy == "", isFirstRound && g.CanOmitStragglers(decision, closedBy)
-		requestIndexes, nextDemand := g.ReviseWithheld()
+		nextDemands := make([]withholding.Demand, 1)
+		requestIndexes := g.ReviseWithheld(nextDemands)
 		if len(requestIndexes) == 0 {
 			result.decision, _ = g.TryClose(true)
 			result.inputs = g.GetDecidedInputs()
 			return result
 		}
 		for _, index := range requestIndexes {
-			askSite(index, nextDemand)
+			askSite(index, nextDemands[0])
 		}
 		result.hasSecondRound = true
 	}

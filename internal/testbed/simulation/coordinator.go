@@ -297,7 +297,8 @@ func (c *coordinatorProcess) answerQuery(t *task, submitted backend.Query) (*ans
 		return nil, errors.New("no credit")
 	}
 	write := c.store.Begin(ctx, answerKeyPrefix+q.ID)
-	q.Demand = cmp.Or(c.cluster.forcedDemand, coverage.NewEstimator(c.roster, c.catalogs).StateDemand(coverage.NewLookup(q.Profile, q.Definition)))
+	q.Plan(c.roster, coverage.NewEstimator(c.roster, c.catalogs))
+	q.Demands[0] = cmp.Or(c.cluster.forcedDemand, q.Demands[0])
 	c.entry.Start(q, c.roster, c.getTime())
 	if err := c.confirmRoster(q); err != nil {
 		return nil, err

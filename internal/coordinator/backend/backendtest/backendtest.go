@@ -3,24 +3,11 @@ package backendtest
 
 import (
 	"context"
-	"fmt"
 
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/store/kv"
 )
-
-// WaitUntilMaySave returns backend.ErrUnavailable if ctx is done before query.MaySave allows a save.
-func WaitUntilMaySave(ctx context.Context, query backend.Query) error {
-	if query.MaySave != nil {
-		select {
-		case <-query.MaySave:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", backend.ErrUnavailable, ctx.Err())
-		}
-	}
-	return nil
-}
 
 // SaveIndexNames applies query.PrepareSave to a new record. After an error the caller must not keep the record.
 func SaveIndexNames(ctx context.Context, store kv.Client, query backend.Query, record *answer.Record) error {

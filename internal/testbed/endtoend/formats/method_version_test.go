@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/endtoend/harness"
 )
 
@@ -16,8 +15,8 @@ func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
 		hasMethodVersion := func(expected int) bool {
 			return fmt.Sprint(s.SubmitQuery("--cancer-type LUAD").Method["version"]) == fmt.Sprint(expected)
 		}
-		if !hasMethodVersion(answer.GetMethodVersion(transport.OldestVersion)) {
-			s.T.Fatalf("an answer before raise-version does not have method version %d", answer.GetMethodVersion(transport.OldestVersion))
+		if !hasMethodVersion(answer.MethodVersion5) {
+			s.T.Fatalf("an answer before raise-version does not have method version %d", answer.MethodVersion5)
 		}
 		s.WaitForOutput("network raise-version --dir cluster", "version is 6")
 		if !harness.PollUntil(func() bool { return hasMethodVersion(answer.MethodVersion) }) {

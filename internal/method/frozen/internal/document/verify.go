@@ -14,7 +14,7 @@ import (
 )
 
 // ErrMismatch reports well-formed documents that the method does not reproduce.
-var ErrMismatch = errors.New("verification failed")
+var ErrMismatch = evidence.ErrMismatch
 
 // Compare returns nil only if both documents are those of q and renderer, apart from whitespace between JSON tokens.
 func (q *Query) Compare(renderer Renderer, answerJSON, packetsJSON []byte) error {
