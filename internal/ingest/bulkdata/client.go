@@ -28,7 +28,11 @@ const (
 	initialBackoff = time.Second
 	maxBackoff     = time.Minute
 	minRetryDelay  = 100 * time.Millisecond
-	headerTimeout  = 5 * time.Minute
+	// maxRetryDelay bounds the delay that a Retry-After header can ask for.
+	maxRetryDelay = 10 * time.Minute
+	// minUnixTime, in 2001, separates a number of seconds from the Unix time that some rate limiters send instead.
+	minUnixTime   = 1_000_000_000
+	headerTimeout = 5 * time.Minute
 	// bodyIdleTimeout limits the time between two parts of a response body.
 	bodyIdleTimeout = 2 * time.Minute
 	// maxJSONSize limits a page of the manifest and an OperationOutcome, in bytes.
@@ -130,6 +134,12 @@ func (c *client) sendRequest(ctx context.Context, target request) error {
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
 			delay = parseRetryAfter(failure.header, backoff)
 			isPending = failure.statusCode == http.StatusAccepted || failure.statusCode == http.StatusTooManyRequests
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline && delay > max(time.Until(deadline), backoff) {
+				// Waiting cannot succeed, so a refusal counts as a failure, and an export in progress is polled.
+				err = fmt.Errorf("%w; Retry-After asks for %v, which exceeds the timeout", err, delay)
+				isPending = failure.statusCode == http.StatusAccepted
+				delay = backoff
+			}
 			if failure.statusCode == http.StatusAccepted {
 				failureCount = 0
 			}
@@ -142,7 +152,7 @@ func (c *client) sendRequest(ctx context.Context, target request) error {
 			c.httpClient.CloseIdleConnections() // An HTTP/2 connection stays in the pool after its peer has stopped.
 		}
 		select {
-		case <-c.startTimer(delay):
+		case <-c.startTimer(min(delay, maxRetryDelay)):
 		case <-ctx.Done():
 			return fmt.Errorf("%w; the last attempt ended with: %w", context.Cause(ctx), err)
 		}
@@ -188,7 +198,8 @@ func (c *client) sendHTTPRequest(httpRequest *http.Request, needsToken bool) (*h
 
 func (c *client) isTransient(err error) bool {
 	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
-		return failure.statusCode >= http.StatusInternalServerError || failure.statusCode == http.StatusUnauthorized || failure.statusCode == http.StatusRequestTimeout
+		return failure.statusCode >= http.StatusInternalServerError || failure.statusCode == http.StatusUnauthorized ||
+			failure.statusCode == http.StatusRequestTimeout || failure.statusCode == http.StatusTooManyRequests
 	}
 	if failure, isTokenError := errors.AsType[*oauth2.RetrieveError](err); isTokenError {
 		statusCode := failure.Response.StatusCode
@@ -198,12 +209,16 @@ func (c *client) isTransient(err error) bool {
 	return !isUntrusted && !errors.Is(err, errInsecureURL) && !errors.Is(err, errTooLarge)
 }
 
-// parseRetryAfter reads a number of seconds, or an HTTP date by the server's own clock.
+// parseRetryAfter reads a number of seconds, or an HTTP date or a Unix time by the server's own clock.
 func parseRetryAfter(header http.Header, defaultDelay time.Duration) time.Duration {
-	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
-		return max(time.Duration(seconds)*time.Second, minRetryDelay)
-	}
 	retryAt, retryErr := http.ParseTime(header.Get("Retry-After"))
+	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
+		if seconds < minUnixTime {
+			return max(time.Duration(seconds)*time.Second, minRetryDelay)
+		}
+		retryAt = time.Unix(int64(seconds), 0)
+		retryErr = nil
+	}
 	sentAt, err := http.ParseTime(header.Get("Date"))
 	if err != nil {
 		sentAt = time.Now()

@@ -109,6 +109,32 @@ func TestDownloadIsCompleteOrFails(t *testing.T) {
 	}
 }
 
+func TestRetryAfterDoesNotOutlastTheTimeout(t *testing.T) {
+	const sentAt = "Sun, 13 Sep 2020 12:26:40 GMT" // the Unix time 1600000000
+	for name, test := range map[string]struct {
+		statusCode, responseCount int
+		retryAfter, expected      string
+	}{
+		"Unix time":           {429, 1, "1600000300", "[5m0s 100ms] false"},
+		"long delay":          {429, 2, "3000", "[10m0s 10m0s 100ms] false"},
+		"short, false block":  {429, 2, "Fri, 01 Jan 2100 00:00:00 GMT", "[1s 2s 100ms] false"},
+		"block past timeout":  {429, 99, "86400", "[1s 2s 4s 8s 16s] true"},
+		"export past timeout": {202, 7, "86400", "[1s 2s 4s 8s 16s 32s 1m0s 100ms] false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			server := bulkdatatest.NewServer(t)
+			export := newFault("/status/0", test.responseCount, test.statusCode, "",
+				"Retry-After", test.retryAfter, "Date", sentAt)
+			export.Files = testFiles
+			server.SetExport(export)
+			_, delays, err := runDownload(ctx, t, server.Config)
+			require.Equal(t, fmt.Sprint(delays, err != nil), test.expected)
+		})
+	}
+}
+
 func TestCancelledExportIsDeletedAtTheServer(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
