@@ -1,9 +1,16 @@
 package refresh
 
 import (
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -50,4 +57,39 @@ func TestBulkExportHasOneHashInAnyOrder(t *testing.T) {
 	}
 	require.Equal(t, hashExport("first", "1\n2\n", "3\n"), hashExport("second", "3\n", "2\n1\n"))
 	require.Equal(t, hashExport("first", "1\n2\n", "3\n") == hashExport("first", "1\n2\n", "4\n"), false)
+}
+
+func TestCompressionDoesNotChangeTheHash(t *testing.T) {
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		return path
+	}
+	compressFile := func(content string, level int) []byte {
+		var output bytes.Buffer
+		compressor := require.Value(gzip.NewWriterLevel(&output, level))
+		compressor.ModTime = time.Unix(int64(level), 0)
+		require.Value(io.WriteString(compressor, content))
+		require.NoError(t, compressor.Close())
+		return output.Bytes()
+	}
+	hashWorkbookWith := func(content, savedAt string, method uint16) uint64 {
+		var output bytes.Buffer
+		archive := zip.NewWriter(&output)
+		for name, text := range map[string]string{"xl/worksheets/sheet1.xml": content, "docProps/core.xml": savedAt} {
+			part := require.Value(archive.CreateHeader(&zip.FileHeader{Name: name, Method: method}))
+			require.Value(io.WriteString(part, text))
+		}
+		require.NoError(t, archive.Close())
+		return HashFiles(writeFile("cases.xlsx", output.Bytes()))
+	}
+	expected := HashFiles(writeFile("cases.csv", []byte("rows")))
+	for _, level := range []int{gzip.BestSpeed, gzip.BestCompression} {
+		path := writeFile("cases.csv.GZ", compressFile("rows", level))
+		require.Equal(t, HashFiles(path), expected)
+		require.Equal(t, HashCompressedFiles(path), xxhash.Sum64(compressFile("rows", level)))
+	}
+	require.Equal(t, HashFiles(writeFile("cases.csv.gz", compressFile("more rows", 1))) == expected, false)
+	require.Equal(t, hashWorkbookWith("rows", "May", zip.Store), hashWorkbookWith("rows", "June", zip.Deflate))
+	require.Equal(t, hashWorkbookWith("rows", "May", zip.Store) == hashWorkbookWith("cows", "May", zip.Store), false)
 }

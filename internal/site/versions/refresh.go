@@ -17,7 +17,7 @@ func (v *Store) checkRefresh(head *Head, usage importer.ColumnUsage, input *disc
 	head.ColumnUsage = usage
 	var isNew bool
 	head.ImportedAt, head.ContentDates, isNew = comparison.ResolveImportTime(head.ContentDates, head.ImportedAt, time.Now().Unix(),
-		refresh.HashCourses(input.Courses), refresh.HashFiles(options.Path))
+		refresh.HashCourses(input.Courses), refresh.HashFiles(options.Path), refresh.HashCompressedFiles(options.Path))
 	if !isNew {
 		report.Notes = append(report.Notes, importer.Remark{
 			Location: filepath.Base(options.Path), Reason: "the export holds no new data, so answers date it " + time.Unix(head.ImportedAt, 0).UTC().Format(time.RFC3339),
