@@ -302,6 +302,7 @@ type SiteStatus struct {
 	EscalationsLastWeek *uint64   `json:"escalations_last_week,omitempty"`
 	Problem             string    `json:"problem,omitempty" doc:"Why answers lack the site."`
 	Warning             string    `json:"warning,omitempty"`
+	Conditions          []string  `json:"conditions,omitempty" doc:"Every problem and then every warning. problem and warning hold the first of each."`
 	// PatientBound is the site's rounded total of patients. It stays within the coordinator, for its metrics.
 	PatientBound int `json:"-"`
 }
@@ -322,6 +323,7 @@ type NodeStatus struct {
 	LastBackupAt time.Time `json:"last_backup_at,omitzero" doc:"When a store node's latest backup ended."`
 	Problem      string    `json:"problem,omitempty"`
 	Warning      string    `json:"warning,omitempty"`
+	Conditions   []string  `json:"conditions,omitempty" doc:"Every problem and then every warning."`
 }
 
 // LinkStatus describes the connection from a coordinator to another node.

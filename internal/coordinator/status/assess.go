@@ -93,7 +93,7 @@ func discountStalledCoordinators(view *client.NetworkStatus) {
 	}
 }
 
-// AssessView sets each node's Problem and Warning from its other fields, and sorts the sites and the slow links worst first.
+// AssessView sets each node's Problem, Warning and Conditions from its other fields, and sorts the sites and the slow links worst first.
 func AssessView(view *client.NetworkStatus, now time.Time) {
 	slices.SortFunc(view.SlowLinks, func(a, b client.LinkStatus) int {
 		return cmp.Or(cmp.Compare(b.RoundTripMS, a.RoundTripMS), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
@@ -101,11 +101,14 @@ func AssessView(view *client.NetworkStatus, now time.Time) {
 	view.SlowLinks = view.SlowLinks[:min(len(view.SlowLinks), maxSlowLinkCount)]
 	for _, nodes := range [...][]client.NodeStatus{view.Stores, view.Coordinators} {
 		for index := range nodes {
-			nodes[index].Problem, nodes[index].Warning = assessNode(nodes[index], now)
+			node := &nodes[index]
+			node.Problem, node.Warning, node.Conditions = summarizeConditions(listNodeConditions(*node, now))
 		}
 	}
-	for index, site := range view.Sites {
-		view.Sites[index].Problem, view.Sites[index].Warning = describeSiteProblem(site), describeSiteWarning(site, now)
+	for index := range view.Sites {
+		site := &view.Sites[index]
+		warnings := listSiteWarnings(*site, view.Coordinators, now)
+		site.Problem, site.Warning, site.Conditions = summarizeConditions(listSiteProblems(*site), warnings)
 	}
 	getRank := func(site client.SiteStatus) float64 {
 		rank := *cmp.Or(site.HeardLastHour, new(1.0))
@@ -126,71 +129,87 @@ func HideEscalations(view *client.NetworkStatus) {
 	}
 }
 
-func assessNode(node client.NodeStatus, now time.Time) (problem, warning string) {
-	switch {
-	case !node.Reachable:
-		return "unreachable", ""
-	case node.Unresponsive:
-		return fmt.Sprintf("no response within %v", probe.Timeout), ""
-	case node.Recovering:
-		return "recovering; its /readyz says what it waits for", ""
-	case node.DiskLow && node.DiskFreeMiB < problemFreeMiB:
-		return fmt.Sprintf("disk nearly full: %d MiB free", node.DiskFreeMiB), ""
-	case node.SyncMS >= warningSyncMS:
-		warning = fmt.Sprintf("slow disk: fsync takes %d ms", node.SyncMS)
-	case node.DiskLow:
-		warning = fmt.Sprintf("disk space low: %d MiB free", node.DiskFreeMiB)
-	case node.StallShare >= warningStallShare:
-		warning = fmt.Sprintf("stalled for %.0f%% of the last %v", 100*node.StallShare, probe.StallWindow)
-	case !node.LastBackupAt.IsZero() && now.Sub(node.LastBackupAt) > maxStoreBackupAge:
-		warning = "backup old"
-	}
-	if node.SyncMS >= problemSyncMS || node.StallShare >= problemStallShare {
-		return warning, ""
-	}
-	return "", warning
+// condition is a text with whether it applies.
+type condition struct {
+	isMet bool
+	text  string
 }
 
-// describeSiteProblem returns why answers lack a site, or "".
-func describeSiteProblem(site client.SiteStatus) string {
-	switch {
-	case !site.Online:
-		return "offline"
-	case site.Paused:
-		return "paused"
-	case site.DiskFailing:
-		return "disk failing"
-	case site.NeedsImport:
-		return "needs import"
-	case site.LacksDefinition:
-		return "lacks definition"
-	case site.Late:
-		return "late"
-	case site.Budget == client.BudgetSpent:
-		return "budget spent"
+func listMetConditions(conditions []condition) (texts []string) {
+	for _, candidate := range conditions {
+		if candidate.isMet {
+			texts = append(texts, candidate.text)
+		}
 	}
-	return ""
+	return texts
 }
+
+// summarizeConditions returns the first of problems, the first of warnings, and all of both.
+func summarizeConditions(problems, warnings []string) (problem, warning string, conditions []string) {
+	return cmp.Or(problems...), cmp.Or(warnings...), slices.Concat(problems, warnings)
+}
+
+// listNodeConditions returns both lists worst first.
+func listNodeConditions(node client.NodeStatus, now time.Time) (problems, warnings []string) {
+	switch {
+	case !node.Reachable:
+		return []string{"unreachable"}, nil
+	case node.Unresponsive:
+		return []string{fmt.Sprintf("no response within %v", probe.Timeout)}, nil
+	}
+	slowDisk := fmt.Sprintf("slow disk: fsync takes %d ms", node.SyncMS)
+	stalled := fmt.Sprintf("stalled for %.0f%% of the last %v", 100*node.StallShare, probe.StallWindow)
+	problems = listMetConditions([]condition{
+		{node.Recovering, "recovering; its /readyz says what it waits for"},
+		{node.DiskLow && node.DiskFreeMiB < problemFreeMiB, fmt.Sprintf("disk nearly full: %d MiB free", node.DiskFreeMiB)},
+		{node.SyncMS >= problemSyncMS, slowDisk},
+		{node.StallShare >= problemStallShare, stalled},
+	})
+	return problems, listMetConditions([]condition{
+		{node.SyncMS >= warningSyncMS && node.SyncMS < problemSyncMS, slowDisk},
+		{node.DiskLow && node.DiskFreeMiB >= problemFreeMiB, fmt.Sprintf("disk space low: %d MiB free", node.DiskFreeMiB)},
+		{node.StallShare >= warningStallShare && node.StallShare < problemStallShare, stalled},
+		{!node.LastBackupAt.IsZero() && now.Sub(node.LastBackupAt) > maxStoreBackupAge, "backup old"},
+	})
+}
+
+// listSiteProblems returns why answers lack a site, worst first.
+func listSiteProblems(site client.SiteStatus) []string {
+	return listMetConditions([]condition{
+		{!site.Online, "offline"},
+		{site.Paused, "paused"},
+		{site.DiskFailing, "disk failing"},
+		{site.NeedsImport, "needs import"},
+		{site.LacksDefinition, "lacks definition"},
+		{site.Late, "late"},
+		{site.Budget == client.BudgetSpent, "budget spent"},
+	})
+}
+
+// describeSiteProblem returns the worst problem of site, or "".
+func describeSiteProblem(site client.SiteStatus) string { return cmp.Or(listSiteProblems(site)...) }
 
 // lacksBackup is false for a site that has not reported, and so has no Release.
 func lacksBackup(site client.SiteStatus, now time.Time) bool {
 	return site.Release != "" && site.LastBackupAt.Before(site.ImportedAt) && now.Sub(site.ImportedAt) > maxBackupDelay
 }
 
-func describeSiteWarning(site client.SiteStatus, now time.Time) string {
-	switch {
-	case site.RoundTripMS > gather.MaxAwaitedLatency.Milliseconds():
-		return "slow link"
-	case site.Budget == client.BudgetLow:
-		return "budget low"
-	case site.HeardLastHour != nil && *site.HeardLastHour < minHeardShare && describeSiteProblem(site) == "":
-		return "often missing"
-	case site.RefreshFailed:
-		return "refresh failed"
-	case site.EvidenceVersion > 0 && now.Sub(site.ImportedAt) > maxEvidenceAge:
-		return "evidence old"
-	case lacksBackup(site, now):
-		return "backup old"
-	}
-	return ""
+// hasOtherRelease reports whether site runs a release that no coordinator does. An unreported release is not compared.
+func hasOtherRelease(site client.SiteStatus, coordinators []client.NodeStatus) bool {
+	isReported := func(node client.NodeStatus) bool { return node.Release != "" }
+	isSame := func(node client.NodeStatus) bool { return node.Release == site.Release }
+	return site.Release != "" && slices.ContainsFunc(coordinators, isReported) && !slices.ContainsFunc(coordinators, isSame)
+}
+
+func listSiteWarnings(site client.SiteStatus, coordinators []client.NodeStatus, now time.Time) []string {
+	isRarelyHeard := site.HeardLastHour != nil && *site.HeardLastHour < minHeardShare
+	return listMetConditions([]condition{
+		{site.RoundTripMS > gather.MaxAwaitedLatency.Milliseconds(), "slow link"},
+		{site.Budget == client.BudgetLow, "budget low"},
+		{isRarelyHeard && describeSiteProblem(site) == "", "often missing"},
+		{site.RefreshFailed, "refresh failed"},
+		{site.EvidenceVersion > 0 && now.Sub(site.ImportedAt) > maxEvidenceAge, "evidence old"},
+		{lacksBackup(site, now), "backup old"},
+		{hasOtherRelease(site, coordinators), "release differs"},
+	})
 }

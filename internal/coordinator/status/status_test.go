@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -77,13 +78,13 @@ func TestUpkeepWarnings(t *testing.T) {
 		"failed refresh":          {client.SiteStatus{ImportedAt: subtractDays(46), RefreshFailed: true}, "refresh failed"},
 	} {
 		test.site.Online, test.site.EvidenceVersion = true, 1
-		if warning := describeSiteWarning(test.site, now); warning != test.expectedWarning {
+		if warning := cmp.Or(listSiteWarnings(test.site, nil, now)...); warning != test.expectedWarning {
 			t.Errorf("%s: the warning is %q, expected %q", name, warning, test.expectedWarning)
 		}
 	}
 	for dayCount, expectedWarning := range map[int]string{1: "", 2: "backup old"} {
-		if _, warning := assessNode(client.NodeStatus{Reachable: true, LastBackupAt: subtractDays(dayCount)}, now); warning != expectedWarning {
-			t.Errorf("a store backup of %d days has the warning %q, expected %q", dayCount, warning, expectedWarning)
+		if _, warnings := listNodeConditions(client.NodeStatus{Reachable: true, LastBackupAt: subtractDays(dayCount)}, now); cmp.Or(warnings...) != expectedWarning {
+			t.Errorf("a store backup of %d days has the warning %q, expected %q", dayCount, warnings, expectedWarning)
 		}
 	}
 }
