@@ -134,4 +134,9 @@ func TestDenialWarnsOfANameWithoutAPacket(t *testing.T) {
 	if len(status.DeniedRequesters) != 3 || len(warnings) != 1 || !strings.Contains(warnings[0], `"north/adda"`) {
 		t.Errorf("got the denials %q and the warnings %q, expected three and a warning about north/adda", status.DeniedRequesters, warnings)
 	}
+	require.Equal(t, status.Effect.MatchedCount, 2)
+	allow := control.Command{Allowed: []string{"North/Ada", "north/bo"}}
+	for _, expected := range []string{"Only 1 of 2 denials have ended.", "No denial has ended."} {
+		require.Equal(t, require.Value(archive.SendCheckedCommand(t.Context(), n.cfg, allow)).Effect.Summary, expected)
+	}
 }

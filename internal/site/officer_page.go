@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/site/officerpage"
 )
 
@@ -13,7 +14,11 @@ func (s *site) startOfficerPage(ctx context.Context) error {
 	}
 	serve, err := officerpage.Listen(ctx, officerpage.Options{
 		Site: s.cfg, Versions: s.versions, Logger: s.logger, GetVersion: s.reconciled.Load, GetTime: s.getTime, ActionTimeout: officerpage.DefaultActionTimeout,
-		GetCancerTypeName: func(code string) string { return s.definitions.Load().Active.Vocabulary.GetCancerTypeName(code) },
+		GetVocabulary: func() *vocabulary.Vocabulary { return s.definitions.Load().Active.Vocabulary },
+		CheckStore: func(ctx context.Context) error {
+			_, _, err := s.settingsRegister.Load(ctx)
+			return err
+		},
 	})
 	if err == nil {
 		s.tasks.Go(serve)

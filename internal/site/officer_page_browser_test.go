@@ -122,7 +122,7 @@ func TestOfficerDoesEveryJobInABrowser(t *testing.T) {
 	b.waitForText("[role=alert]", "position 2; nothing was withdrawn")
 	b.typeText("patient_ids", getPatientID(1, 0))
 	b.click("[name=confirm_permanent]", `[action="/withdraw"] button`)
-	b.waitForText("#withdrawal", "Withdrawn so far 1")
+	b.waitForText("#withdrawal", "Ids on the list 1")
 	b.saveScreenshot("officer-page")
 	if reply := askAs("south/bo", 1); reply.State != evidence.Included || reply.Packet.PatientCount >= 40 {
 		t.Errorf("got %+v after the withdrawal, expected fewer than 40 patients", reply)

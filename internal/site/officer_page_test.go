@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -317,6 +318,7 @@ func TestSlowActionContinuesAndReportsLater(t *testing.T) {
 		t.Fatal("a site without officer_page listens")
 	}
 	options := officerpage.Options{Site: &pageConfig, Versions: require.Value(versions.NewStore(n.cfg, nil)), Logger: slog.New(slog.DiscardHandler), GetTime: time.Now}
+	options.CheckStore = func(context.Context) error { return nil }
 	go require.Value(officerpage.Listen(t.Context(), options))()
 	c := n.signIn(newOfficer(), "Answering queries")
 	storeResumed := make(chan struct{})

@@ -120,7 +120,7 @@ func TestAllowUnknownRefusesADamagedID(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(strings.NewReplacer(getPatientID(0, 0), "00123", getPatientID(0, 1), "Zo\u00eb", getPatientID(0, 2), "p1").Replace(formatCases(3)))
 	n.startSite()
-	for _, patientID := range []string{"", "P1", "zo\u00eb", `"p1"`, "'p1'", "p1,p2", "p1 p2", "p1|Doe", "Patient/p1", "123", "123.0", "1.23E+11", "Zo\xeb"} {
+	for _, patientID := range []string{"", "P1", "zo\u00eb", `"p1"`, "'p1'", "p1,p2", "p1 p2", "p1|Doe", "Patient/p1", "123", "123.0", "p001", "P01", "1.23E+11", "Zo\xeb"} {
 		if _, err := versions.Withdraw(t.Context(), n.cfg, []string{patientID}, true); !errors.Is(err, versions.ErrUnknownPatient) {
 			t.Errorf("%q: got %v, expected ErrUnknownPatient", patientID, err)
 		}
@@ -128,6 +128,11 @@ func TestAllowUnknownRefusesADamagedID(t *testing.T) {
 	status := require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"Zoe\u0308", "not-imported"}, true))
 	if status.WithdrawnCount != 2 || len(status.Warnings) != 1 || !strings.HasPrefix(status.Warnings[0], "1 of 2 ids") {
 		t.Errorf("got %+v, expected 2 withdrawals and a warning for one", status)
+	}
+	var output strings.Builder
+	status.WriteText(&output)
+	if !strings.Contains(output.String(), "Only 1 of 2 ids withdrew") || strings.Contains(output.String(), "withdrawn") {
+		t.Errorf("the command prints:\n%s", &output)
 	}
 	n.expectPatientCount(getGroupKey(0), 0)
 }

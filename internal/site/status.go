@@ -41,6 +41,7 @@ func (s *site) getStatus() control.Status {
 	}
 	if s.pause.isPending() {
 		status.Mode = control.ModePaused
+		status.IsPausePending = true
 	}
 	if cache := s.current.Load(); cache != nil {
 		status.EvidenceVersion, status.PatientCount = s.registeredNumber.Load(), cache.version.PatientCount()

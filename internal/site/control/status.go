@@ -35,12 +35,19 @@ type Status struct {
 	EvidenceFormat int `json:"evidence_format"`
 	// Freshness is set only for a read-only Command.
 	Freshness *Freshness `json:"freshness,omitempty"`
+	// IsPausePending says that the store does not hold the site's pause yet.
+	IsPausePending bool `json:"is_pause_pending,omitempty"`
+	// Effect is set by the sender of a command that names patients or requesters.
+	Effect *Effect `json:"effect,omitempty"`
 }
 
 // WriteText prints the status for a privacy officer.
 func (s *Status) WriteText(output io.Writer) {
 	printLine := func(label, format string, values ...any) {
 		fmt.Fprintf(output, "%-18s%s\n", label, fmt.Sprintf(format, values...))
+	}
+	if s.Effect != nil {
+		printLine("Result", "%s", s.Effect.Summary)
 	}
 	printLine("Mode", "%s", cmp.Or(s.Mode, "unknown"))
 	if s.Problem != "" {
@@ -58,7 +65,7 @@ func (s *Status) WriteText(output io.Writer) {
 	if s.Budget == nil {
 		return
 	}
-	printLine("Policy", "floor %d, noise variance %d, %d patients withdrawn", s.Floor, s.NoiseVariance, s.WithdrawnCount)
+	printLine("Policy", "floor %d, noise variance %d, %d ids on the withdrawal list", s.Floor, s.NoiseVariance, s.WithdrawnCount)
 	for _, requester := range s.DeniedRequesters {
 		printLine("Denied", "%s", requester)
 	}

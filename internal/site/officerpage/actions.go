@@ -31,8 +31,8 @@ func (p *page) registerActions(mux *http.ServeMux) {
 			return control.SendCommand(ctx, p.Site, command)
 		})
 	}
-	addAction("/enable", "The site answers queries.", p.enableSite)
-	addAction("/withdraw", "The patients are withdrawn, and are in no later packet.", p.withdrawPatients)
+	addAction("/enable", "The site is enabled.", p.enableSite)
+	addAction("/withdraw", "", p.withdrawPatients)
 	addCommand("/pause", "The site is paused.", func(url.Values) (control.Command, error) { return control.Command{Mode: control.ModePaused}, nil })
 	addCommand("/confirm-growth", "The growth of the limit is confirmed.", func(url.Values) (control.Command, error) {
 		return control.Command{ConfirmGrowth: true}, nil
@@ -45,12 +45,24 @@ func (p *page) registerActions(mux *http.ServeMux) {
 		command.BudgetLimit, err = parsePoints(form, "limit")
 		return command, err
 	})
-	addAction("/deny", "The requester is denied.", func(ctx context.Context, form url.Values) (control.Status, error) {
+	addAction("/deny", "", func(ctx context.Context, form url.Values) (control.Status, error) {
 		return archive.SendCheckedCommand(ctx, p.Site, control.Command{Denied: []string{strings.TrimSpace(form.Get("requester"))}})
 	})
-	addCommand("/allow", "The requester is answered again.", func(form url.Values) (control.Command, error) {
-		return control.Command{Allowed: []string{form.Get("denied")}}, nil
+	addAction("/allow", "", func(ctx context.Context, form url.Values) (control.Status, error) {
+		return archive.SendCheckedCommand(ctx, p.Site, control.Command{Allowed: []string{form.Get("denied")}})
 	})
+}
+
+// newResultNotice is green only if the action has affected everyone whom it names.
+// confirmation is that of an action that names nobody, and so has no effect.
+func newResultNotice(effect *control.Effect, confirmation string) notice {
+	switch {
+	case effect == nil:
+		return notice{noticeSuccess, confirmation}
+	case effect.IsComplete():
+		return notice{noticeSuccess, effect.Summary}
+	}
+	return notice{noticeDanger, effect.Summary}
 }
 
 // serveAction redirects, so that a reload repeats nothing. After an error it responds with what the officer typed.
@@ -62,7 +74,7 @@ func (p *page) serveAction(w http.ResponseWriter, r *http.Request, confirmation 
 		if err != nil {
 			current.endAction(notice{noticeDanger, err.Error()})
 		} else {
-			current.endAction(append([]notice{{noticeSuccess, confirmation}}, listWarnings(status.Warnings)...)...)
+			current.endAction(append([]notice{newResultNotice(status.Effect, confirmation)}, listWarnings(status.Warnings)...)...)
 		}
 		result <- err
 	}()

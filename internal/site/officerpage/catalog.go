@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/html"
 
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -47,22 +48,32 @@ func (p *page) serveCatalog(w http.ResponseWriter, r *http.Request) {
 }
 
 // groupEntries returns the groups with an entry that contains every word of search, largest first.
+// A word can be any alias of the entry's gene.
 func (p *page) groupEntries(catalog *versions.CoarseCatalog, search string) (groups []*catalogGroup) {
+	terms := p.GetVocabulary()
 	words := strings.Fields(strings.ToLower(search))
+	symbolsByWord := map[string]string{}
+	for _, word := range words {
+		symbolsByWord[word] = terms.FindGene(strings.ToUpper(word))
+	}
 	var group *catalogGroup
 	for index, entry := range catalog.Entries {
 		if index == 0 || entry.CancerType != catalog.Entries[index-1].CancerType {
 			group = &catalogGroup{title: "Any cancer type", patientBound: catalog.PatientBound, biomarkersByBound: map[int32][]string{}}
 			if entry.CancerType != "" {
-				group.title = fmt.Sprintf("%s (%s)", p.GetCancerTypeName(entry.CancerType), entry.CancerType)
+				group.title = fmt.Sprintf("%s (%s)", terms.GetCancerTypeName(entry.CancerType), entry.CancerType)
 			}
 		}
-		biomarker := entry.Biomarker.String()
+		gene := entry.Biomarker.Gene
+		biomarker := strings.TrimSpace(vocabulary.FormatGene(gene) + " " + entry.Biomarker.Variant)
 		if biomarker == "" {
 			group.patientBound, biomarker = entry.PatientBound, "all patients"
 		}
-		text := strings.ToLower(group.title + " " + biomarker)
-		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) }) {
+		text := strings.ToLower(group.title + " " + biomarker + " " + entry.Biomarker.String())
+		isMissing := func(word string) bool {
+			return !strings.Contains(text, word) && (gene == "" || symbolsByWord[word] != gene)
+		}
+		if slices.ContainsFunc(words, isMissing) {
 			continue
 		}
 		if len(group.biomarkersByBound) == 0 {

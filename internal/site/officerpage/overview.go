@@ -2,6 +2,7 @@ package officerpage
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"tolvera.example/oncopool/internal/site/control"
 )
+
+const storeTimeout = 3 * time.Second
 
 func (p *page) serveOverview(w http.ResponseWriter, r *http.Request) {
 	p.writeOverview(w, r, http.StatusOK)
@@ -33,13 +36,19 @@ func (p *page) writeOverview(w http.ResponseWriter, r *http.Request, statusCode 
 		noticeElements = append(noticeElements, newNotice(n))
 	}
 	p.writeDocument(w, r, statusCode, "Overview", noticeElements, newElement("div.columns",
-		newElement("div", newParticipationCard(r, &status), newBudgetCard(r, &status)),
+		newElement("div", p.newParticipationCard(r, &status), newBudgetCard(r, &status)),
 		newElement("div", newWithdrawalCard(r, &status), newDenialCard(r, &status))))
 }
 
-func newParticipationCard(r *http.Request, status *control.Status) *html.Node {
+func (p *page) newParticipationCard(r *http.Request, status *control.Status) *html.Node {
 	state, form := "Answering queries", newForm(r, "/pause",
 		newHint("A pause refuses every query at once. The site stays on the network's roster."), newElement("button", "Pause the site"))
+	var storeNotice, repeatForm *html.Node
+	if status.IsPausePending {
+		repeatForm = newForm(r, "/pause",
+			newHint("The network's store has no copy of this pause yet. Repeat it until the page confirms it in green."),
+			newElement("button", "Repeat the pause"))
+	}
 	switch {
 	case status.Mode == control.ModePaused:
 		state, form = "Paused", newEnableForm(r, status)
@@ -49,15 +58,29 @@ func newParticipationCard(r *http.Request, status *control.Status) *html.Node {
 		state = "Not ready: " + status.Problem
 	case status.Mode == "":
 		state = "Unknown, because the site did not respond"
+	default:
+		if err := p.checkStore(r.Context()); err != nil {
+			state = "Enabled, but the network's store does not respond"
+			storeNotice = newNotice(notice{noticeCaution, "Until it does, the network may save no answer, and only a pause " +
+				"can be confirmed here. Tell the network's operator if this continues. Cause: " + err.Error()})
+		}
 	}
 	freshness := cmp.Or(status.Freshness, new(control.Freshness))
 	hasEvidence := status.IsEvidenceKnown
-	return newCard("Participation", attributes{"id", "participation"}, newElement("p.state", state),
+	return newCard("Participation", attributes{"id", "participation"}, newElement("p.state", state), storeNotice,
 		newFacts("Imported patients", formatIfKnown(hasEvidence, formatCount(status.ImportedPatientCount)),
 			"Smallest packet", formatIfKnown(status.HasSettings(), fmt.Sprint(status.Floor, " patients")),
 			"Last new data", formatIfKnown(hasEvidence || !freshness.ImportedAt.IsZero(), formatDate(freshness.ImportedAt)),
 			"Last backup", formatIfKnown(status.Freshness != nil && freshness.BackupError == "", formatDate(freshness.BackedUpAt))),
-		includeIf(freshness.LastRefresh.Error != "", newNotice(notice{noticeCaution, "The last refresh failed: " + freshness.LastRefresh.Error})), form)
+		includeIf(freshness.LastRefresh.Error != "", newNotice(notice{noticeCaution, "The last refresh failed: " + freshness.LastRefresh.Error})),
+		repeatForm, form)
+}
+
+// checkStore is needed because a site that changes nothing does not notice an outage of the store.
+func (p *page) checkStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return p.CheckStore(ctx)
 }
 
 func formatIfKnown(isKnown bool, text string) string {
@@ -117,7 +140,7 @@ func newBudgetCard(r *http.Request, status *control.Status) *html.Node {
 
 func newWithdrawalCard(r *http.Request, status *control.Status) *html.Node {
 	return newCard("Withdraw patients", attributes{"id", "withdrawal"},
-		newFacts("Withdrawn so far", formatIfKnown(status.HasSettings(), formatCount(status.WithdrawnCount))),
+		newFacts("Ids on the list", formatIfKnown(status.HasSettings(), formatCount(status.WithdrawnCount))),
 		newForm(r, "/withdraw",
 			newElement("label", "Patient ids as in the export, one per line",
 				newElement("textarea", attributes{"name", "patient_ids", "rows", "4", "required", "", "spellcheck", "false"}, r.PostForm.Get("patient_ids"))),

@@ -22,6 +22,7 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -41,10 +42,12 @@ var styleSheet string
 // Options are the dependencies of the page.
 type Options struct {
 	// Site has an OfficerPage.
-	Site              *config.Site
-	Logger            *slog.Logger
-	GetCancerTypeName func(code string) string
-	GetTime           func() time.Time
+	Site          *config.Site
+	Logger        *slog.Logger
+	GetVocabulary func() *vocabulary.Vocabulary
+	// CheckStore reads from the network's store.
+	CheckStore func(context.Context) error
+	GetTime    func() time.Time
 	// GetVersion returns the newest evidence version in the site's memory, or nil.
 	GetVersion func() *versions.Loaded
 	Versions   *versions.Store

@@ -39,6 +39,7 @@ var (
 // Withdraw permanently excludes patients from every packet that the running site
 // sends after it returns nil. Unless allowUnknown is set it refuses ids that were
 // never imported, because a mistyped id would leave the patient included, and can return ErrMovedPatient.
+// Without an error, the status has an Effect.
 func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowUnknown bool) (control.Status, error) {
 	versions, err := NewStore(cfg, nil)
 	if err != nil {
@@ -98,6 +99,7 @@ func (v *Store) WithdrawPatients(ctx context.Context, patientIDs []string, allow
 		_, isUnknown := slices.BinarySearch(unknownIndexes, index)
 		return isUnknown
 	})
+	status.Effect = describeWithdrawal(len(patientIDs), len(unknownIndexes)+len(absentIndexes))
 	if len(absentIndexes) == 0 {
 		return status, nil
 	}
@@ -107,6 +109,35 @@ func (v *Store) WithdrawPatients(ctx context.Context, patientIDs []string, allow
 	}
 	status.Warnings = append(status.Warnings, summary+", if there is one.")
 	return status, nil
+}
+
+func describeWithdrawal(idCount, unmatchedCount int) *control.Effect {
+	effect := &control.Effect{RequestedCount: idCount, MatchedCount: idCount - unmatchedCount}
+	switch {
+	case effect.IsComplete():
+		effect.Summary = "The patients are withdrawn, and are in no later packet."
+	case effect.MatchedCount == 0:
+		effect.Summary = "No patient was withdrawn, because the site counts nobody under these ids. " +
+			"They are saved for later imports."
+	default:
+		effect.Summary = fmt.Sprintf("Only %d of %d ids withdrew a patient. The others are saved for later imports.",
+			effect.MatchedCount, idCount)
+	}
+	return effect
+}
+
+// listPaddedSpellings returns patientID with each count of leading zeros in the number that follows its prefix.
+func listPaddedSpellings(patientID string) (spellings []string) {
+	prefix := strings.TrimRight(patientID, "0123456789")
+	if prefix == "" || prefix == patientID {
+		return nil
+	}
+	for _, number := range disclosure.ListSpellings(patientID[len(prefix):]) {
+		if number != "" {
+			spellings = append(spellings, prefix+number, strings.ToUpper(prefix)+number, strings.ToLower(prefix)+number)
+		}
+	}
+	return spellings
 }
 
 // checkUnknownIDs refuses an unknown id that is probably a damaged form of another one.
@@ -122,7 +153,7 @@ func (v *Store) checkUnknownIDs(ctx context.Context, patientIDs []string, unknow
 		}
 		bareID := cmp.Or(idDecoration.ReplaceAllString(patientID, ""), patientID)
 		candidates := slices.Concat(disclosure.ListSpellings(patientID), disclosure.ListSpellings(bareID),
-			[]string{bareID, strings.ToUpper(bareID[:1]) + strings.ToLower(bareID[1:])})
+			listPaddedSpellings(bareID), []string{bareID, strings.ToUpper(bareID[:1]) + strings.ToLower(bareID[1:])})
 		slices.Sort(candidates)
 		for _, spelling := range slices.Compact(candidates) {
 			spellings, positions = append(spellings, spelling), append(positions, index+1)
