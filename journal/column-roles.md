@@ -34,3 +34,28 @@ Joining with a colon made the grammar mark `EGFR L858R` before `EGFR T790M: nega
 - An unknown word was inserted into a random cell of 1,500 generated lists. A message named it in 1,016, and it changed no profile in the others.
 - The list code went from 3,209 lines and 186 kB to 2,957 lines and 125 kB, and from 85 regular expressions in Go to 16. Both sizes include the page's list views, `query --file` and the rows endpoint;
   the second also includes package `input`, the modules' entry points and their build.
+
+## Proposals from whole headings
+
+The guesses above were still wrong in kind. A pattern matched a part of a heading, or the cells alone selected a role.
+`EGFR` under `Negative markers`, `Ruled out` or `Genes tested` was preselected as a finding, confirmed with one click, remembered, and got an EGFR inhibitor.
+
+| option | result |
+|---|---|
+| add words such as "negative" and "tested" to a list that prevents a guess | Not built: the words that reverse a heading are an open set, in any language |
+| preselect nothing for any unknown heading | Not built: `Full name, Age, Primary diagnosis, Molecular results` would take four choices, and users who choose often stop reading |
+| apply an understood heading without a confirmation | Not built: `Result` and `Method` also depend on the neighboring column, and such lists would lose their one check |
+| propose only if every word of the heading is in a closed vocabulary; cells can only prevent a proposal | Chosen. That list still takes one click. Any other column has a button for each role that fits its cells |
+
+The cost is one more click for a column of findings without a heading, under a foreign heading such as `Befund`, or below a title in its own column. Four lists of the earlier tests have one.
+
+- The first version trusted every heading that the grammar reads. It reads `EGFR tested: yes` as an alteration, so yes and no under a gene now get no proposal.
+- `ignore` changes a profile too. It was proposed for `Prior Tx` if no cell parsed, and for `EGFR pending; ALK`. It is no longer proposed if the heading has a noun of the profile, or a cell names a gene.
+- No role said "tested and not found", so a user who noticed the wrong guess could only ignore the column. `negative` does.
+- A role that the earlier release saved may be such a guess. It is applied only if it is a label or is also proposed now.
+
+## A doubt is part of its text
+
+A test without a result was marked by an annotation that any edit of the cell removed, so one space turned it into an alteration.
+Comparing the findings before and after an edit would fail for a misspelled gene, whose correction is the first finding, and could not tell `ALK fusion` from `ALK fusion detected`.
+The cell now has the mark `[?]` where the result is missing. Only removing that mark ends the doubt, and the grammar refuses a damaged one that keeps its question mark.

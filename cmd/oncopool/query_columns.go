@@ -19,7 +19,7 @@ var plainHeadingPattern = lazyregexp.New(`^\pL[\pL\pN ()+/.,:_-]*$`)
 const maxPlainHeadingLength = 64
 
 // assignRoles applies the values of --column, which have the form HEADING=ROLE or NUMBER=ROLE.
-// If a column with an unknown role remains, the error has the missing flags with their guessed roles.
+// If a column with an unknown role remains, the error has the missing flags with their proposed roles.
 func assignRoles(columns []boardlist.Column, declarations []string) error {
 	for _, declaration := range declarations {
 		separatorIndex := strings.LastIndexByte(declaration, '=')
@@ -45,13 +45,17 @@ func assignRoles(columns []boardlist.Column, declarations []string) error {
 		if column.SecondHeading != "" {
 			name += fmt.Sprintf(" with %.64q", column.SecondHeading)
 		}
-		descriptions = append(descriptions, fmt.Sprintf("%s, such as %.64q", name, column.Examples[0]))
+		description := fmt.Sprintf("%s, such as %.64q", name, column.Examples[0])
+		if len(column.Choices) > 1 {
+			description += fmt.Sprintf("; its cells fit the roles %v", column.Choices)
+		}
+		descriptions = append(descriptions, description)
 		flags = append(flags, `--column "`+key+"="+string(cmp.Or(column.Role, "ROLE"))+`"`)
 	}
 	if len(flags) == 0 {
 		return nil
 	}
-	return fmt.Errorf("nothing was asked, because these columns need a role:\n  %s\nThe roles are %v. Check these guesses, replace any ROLE, and add the flags:\n  %s",
+	return fmt.Errorf("nothing was asked, because these columns need a role:\n  %s\nThe roles are %v. Check each flag, replace any ROLE, and add the flags:\n  %s",
 		strings.Join(descriptions, "\n  "), boardlist.Roles, strings.Join(flags, " "))
 }
 

@@ -36,7 +36,13 @@ type boardRun struct {
 	writeResults func(io.Writer, []boardResult) error
 }
 
-// queryFile asks nothing until every row is understood, so a corrected file spends no budget twice.
+// parsedRow has the profile of a patient, or the reason why that patient is not asked.
+type parsedRow struct {
+	input.RowResult
+	err error
+}
+
+// queryFile asks every row that is understood. The result of any other row is its error, and the command then fails.
 func (b *boardRun) queryFile(path string, declarations []string) error {
 	list, err := b.readList(path, declarations)
 	if err != nil {
@@ -51,16 +57,35 @@ func (b *boardRun) queryFile(path string, declarations []string) error {
 	tasks.SetLimit(maxConcurrentPatients)
 	for index, patient := range list.Patients {
 		tasks.Go(func() (err error) {
-			results[index], err = b.queryPatient(b.command.Context(), patient, *rows[index].Profile)
+			if row := rows[index]; row.err != nil {
+				results[index] = boardResult{Label: patient.Label, Error: "Not asked: " + row.err.Error()}
+			} else {
+				results[index], err = b.queryPatient(b.command.Context(), patient, *row.Profile)
+			}
 			results[index].NotRead = strings.Join(slices.Concat(rows[index].Unused, list.Notes), " ")
 			_ = bar.Add(1) // the results do not depend on the display
 			return err
 		})
 	}
-	if err = tasks.Wait(); err != nil {
+	if err = errors.Join(tasks.Wait(), describeUnaskedRows(rows)); err != nil {
 		err = fmt.Errorf("%w\nto complete the list, run the command again with --query-id %s", err, b.idPrefix)
 	}
 	return errors.Join(b.writeResults(b.command.OutOrStdout(), results), err)
+}
+
+// describeUnaskedRows returns an error that names every cell that is not understood, or nil.
+func describeUnaskedRows(rows []parsedRow) error {
+	var causes []string
+	for _, row := range rows {
+		if row.err != nil {
+			causes = append(causes, row.err.Error())
+		}
+	}
+	if len(causes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d patients were not asked; correct these cells, and move no row:\n  %s",
+		len(causes), len(rows), strings.Join(causes, "\n  "))
 }
 
 func (b *boardRun) openList(path string) (*boardlist.Source, error) {
@@ -98,9 +123,8 @@ func (b *boardRun) readList(path string, declarations []string) (*boardlist.List
 	return source.BuildList(columns)
 }
 
-// parsePatients prints the notes of list, and returns an error that names every cell that is not understood.
-func (b *boardRun) parsePatients(list *boardlist.List) (rows []input.RowResult, _ error) {
-	var problems []string
+// parsePatients prints the notes of list, and returns one row for each patient.
+func (b *boardRun) parsePatients(list *boardlist.List) (rows []parsedRow, _ error) {
 	notes := &bytes.Buffer{}
 	for _, note := range list.Notes {
 		fmt.Fprintln(notes, note)
@@ -109,10 +133,11 @@ func (b *boardRun) parsePatients(list *boardlist.List) (rows []input.RowResult, 
 		if err := b.parser.lookUpGenes(b.command.Context(), b.parser.ListDeclaredSymbols(patient.Values.Findings)); err != nil {
 			return nil, err
 		}
-		row := patient.Parse(&b.parser.Parser)
+		row := parsedRow{RowResult: patient.Parse(&b.parser.Parser)}
 		for _, note := range row.Unused {
 			fmt.Fprintf(notes, "row %d: %s\n", patient.RowNumber, note)
 		}
+		var problems []string
 		for _, invalid := range row.Problems {
 			problem := fmt.Sprintf("row %d, %s: %s", patient.RowNumber, invalid.Field, invalid.Message)
 			if len(invalid.Suggestions) > 0 {
@@ -122,14 +147,12 @@ func (b *boardRun) parsePatients(list *boardlist.List) (rows []input.RowResult, 
 		}
 		if row.Profile != nil {
 			b.parser.keepDrugNames(row.Profile, input.SplitTherapies(patient.Values.PriorTherapies))
+		} else {
+			row.err = errors.New(strings.Join(problems, "; "))
 		}
 		rows = append(rows, row)
 	}
-	err := answertext.WritePrintable(b.command.ErrOrStderr(), notes)
-	if len(problems) > 0 {
-		return nil, fmt.Errorf("nothing was asked; correct these cells:\n  %s", strings.Join(problems, "\n  "))
-	}
-	return rows, err
+	return rows, answertext.WritePrintable(b.command.ErrOrStderr(), notes)
 }
 
 func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, tumor client.Profile) (boardResult, error) {

@@ -60,7 +60,8 @@ func expectErrorWith(t *testing.T, err error, expected string) {
 func TestOnlyCanonicalProfilesLeaveTheTerminal(t *testing.T) {
 	url, getRequests := serveDefinition(t, http.StatusOK)
 	const list = "MRN,Dx,Findings,Prior\n4217,lung adenocarcinoma,KRAS p.Gly12Cys,LocalProtocol\n"
-	expectErrorWith(t, runListCommand(url, list+"2,Jane,SMITH01,\n"), `row 3, cancer_type: unknown cancer type "Jane"`)
+	const invalidList = "MRN,Dx,Findings,Prior\n2,Jane,SMITH01,\n"
+	expectErrorWith(t, runListCommand(url, invalidList), `row 2, cancer_type: unknown cancer type "Jane"`)
 	for _, text := range []string{"SMITH01", "SMITH01:amp", "KRAS G12C; SMITH01"} {
 		for _, flags := range [][]string{{"--biomarker", text}, {"--context", text, "--cancer-type", "LUAD"}, {"--biomarker", text, "--query-id", "unsaved"}} {
 			_, err := runClientCommand(newQueryCommand(), append(flags, "--url", url)...)
@@ -70,14 +71,14 @@ func TestOnlyCanonicalProfilesLeaveTheTerminal(t *testing.T) {
 	if requests := getRequests(); requests != "" {
 		t.Errorf("the requests are %s, expected none with a body", requests)
 	}
-	expectErrorWith(t, runListCommand(url, list), "HTTP 422")
+	expectErrorWith(t, runListCommand(url, list+"2,Jane,SMITH01,\n"), "HTTP 422")
 	const expected = `"profile":{"cancer_type":"LUAD","biomarkers":[{"gene":"KRAS","variant":"G12C"}],"prior_therapies":["localprotocol"]}}`
 	if requests := getRequests(); !strings.HasSuffix(requests, expected) || strings.Count(requests, "profile") != 1 {
 		t.Errorf("the requests are %s, expected only %s", requests, expected)
 	}
 }
 
-func TestErrorPrintsTheColumnFlagsWithTheirGuesses(t *testing.T) {
+func TestErrorPrintsTheColumnFlagsWithTheirProposals(t *testing.T) {
 	url, getRequests := serveDefinition(t, http.StatusOK)
 	const list = "Full name,Histology,$(Age),Prior Tx\nAnn,LUAD,61,carboplatin\n"
 	expectErrorWith(t, runListCommand(url, list), `--column "Full name=label" --column "Histology=cancer_type" --column "3=ignore" --column "Prior Tx=prior_therapies"`)
@@ -87,6 +88,34 @@ func TestErrorPrintsTheColumnFlagsWithTheirGuesses(t *testing.T) {
 	expectErrorWith(t, runListCommand(url, list, append(flags, "--column", "Prior Tx=prior_therapies")...), "HTTP 422")
 	if requests := getRequests(); !strings.HasSuffix(requests, `"profile":{"cancer_type":"LUAD","prior_therapies":["platinum"]}}`) || strings.Count(requests, "profile") != 1 {
 		t.Errorf("the requests are %s, expected one query with the prior therapy", requests)
+	}
+}
+
+func TestColumnWithAnUnreadHeadingGetsNoRoleInItsFlag(t *testing.T) {
+	url, getRequests := serveDefinition(t, http.StatusOK)
+	const list = "Patient,Dx,Ruled out\nA,LUAD,EGFR\n"
+	expectErrorWith(t, runListCommand(url, list), "its cells fit the roles [findings negative ignore]")
+	expectErrorWith(t, runListCommand(url, list), `--column "Ruled out=ROLE"`)
+	expectErrorWith(t, runListCommand(url, list, "--column", "Ruled out=negative"), "HTTP 422")
+	if requests := getRequests(); !strings.Contains(requests, `[{"gene":"EGFR","variant":"negative"}]`) {
+		t.Errorf("the requests are %s, expected a negative EGFR", requests)
+	}
+}
+
+func TestUnreadCellIsTheResultOfOnlyItsRow(t *testing.T) {
+	url, getRequests := serveDefinition(t, http.StatusOK)
+	command := newQueryCommand()
+	command.SetIn(strings.NewReader("Label,Dx,Findings\nA,LUAD,KRAS G12C zqx\nB,PAAD,\n"))
+	command.SetErr(io.Discard)
+	output, err := runClientCommand(command, "--url", url, "--file", "-", "--json")
+	expectErrorWith(t, err, "1 of 2 patients were not asked")
+	var results []boardResult
+	require.NoError(t, json.NewDecoder(strings.NewReader(output)).Decode(&results))
+	if len(results) != 2 || !strings.HasPrefix(results[0].Error, "Not asked: row 2, findings") || results[1].Label != "B" {
+		t.Errorf("the results are %+v, expected both patients in the order of the list", results)
+	}
+	if requests := getRequests(); !strings.Contains(requests, "PAAD") || strings.Contains(requests, "LUAD") {
+		t.Errorf("the requests are %s, expected only that of row 3", requests)
 	}
 }
 

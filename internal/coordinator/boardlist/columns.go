@@ -1,6 +1,7 @@
 package boardlist
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -24,9 +25,11 @@ type Column struct {
 	ID string `json:"id"`
 	// Examples holds the first distinct cells.
 	Examples []string `json:"examples"`
-	// Role is a guess, or Unassigned, unless IsKnown is set.
+	// Role is a proposal, or Unassigned, unless IsKnown is set.
 	Role    Role `json:"role"`
 	IsKnown bool `json:"is_known"`
+	// Choices holds the roles that fit the cells of an Unassigned column. Their order is no preference.
+	Choices []Role `json:"choices,omitempty"`
 }
 
 // FormatName returns the column's name for a message.
@@ -37,16 +40,21 @@ func (c Column) FormatName() string {
 	return `"` + c.Heading + `"`
 }
 
-// formatMarkerHeading returns the text after which the cells of a Marker column are parsed. A known heading adds nothing to a second one.
+// formatMarkerHeading returns the text after which the cells of a Marker or Negative column are parsed.
+// A known heading adds nothing to a second one.
 func (c Column) formatMarkerHeading() string {
+	if c.Role == Negative {
+		return negativeHeading
+	}
 	heading := c.Heading
 	if c.SecondHeading != "" && findKnownRole(heading) == Findings {
 		heading = ""
 	}
-	return strings.TrimRight(strings.Join(strings.Fields(heading+" "+c.SecondHeading), " "), ":?")
+	heading = strings.TrimRight(strings.Join(strings.Fields(heading+" "+c.SecondHeading), " "), ":?")
+	return cmp.Or(cutResultWord(heading), heading)
 }
 
-// ListColumns returns the columns with their known roles, and a guess for each of the others.
+// ListColumns returns the columns with their known roles, and a proposal or choices for each of the others.
 func (s *Source) ListColumns() []Column {
 	examplesByIndex := map[int][]string{}
 	for _, row := range s.body {
@@ -67,7 +75,7 @@ func (s *Source) ListColumns() []Column {
 		column.IsKnown = column.Role != Unassigned
 		columns = append(columns, column)
 	}
-	s.guessRoles(columns)
+	s.proposeRoles(columns)
 	return columns
 }
 
@@ -161,7 +169,7 @@ func checkRoles(columns []Column) error {
 			return fmt.Errorf("%s is a second column with the role %s; ignore one of them", column.FormatName(), column.Role)
 		}
 	}
-	if !hasRole(columns, CancerType) && !hasRole(columns, Findings) && !hasRole(columns, Marker) {
+	if !hasRole(columns, CancerType) && !hasRole(columns, Findings) && !hasRole(columns, Marker) && !hasRole(columns, Negative) {
 		return errNoPatient
 	}
 	return nil

@@ -16,9 +16,8 @@ func TestOrdinaryHeadingsGetTheirRoles(t *testing.T) {
 		"Pt,Tumour site,Histology\nA,Lung,adenocarcinoma":                                          "[label cancer_type cancer_type] A LUAD",
 		"Study ID,Dx,Findings,Specialty\n7,LUAD,KRAS G12C,Thoracic":                                "[label ignore] 7 LUAD|KRAS:G12C",
 		"Dx,Findings,Investigations\nLUAD,KRAS G12C,Bone scan negative":                            "[ignore] Row 2 LUAD|KRAS:G12C",
-		",,Thoracic tumour board\nLabel,Dx,Findings\nA,LUAD,KRAS G12C":                             "[findings] A LUAD|KRAS:G12C",
 		"Thoracic tumour board\nLabel,Dx,Findings,Age\nA,LUAD,KRAS G12C,":                          "A LUAD|KRAS:G12C",
-		"Tumorboard\nZimmer;Diagnose;Befund;Stadium\n4;LUAD;KRAS G12C;IV":                          "[ignore cancer_type findings stage] Row 3 LUAD|KRAS:G12C|IV",
+		"Dx,Findings,Date of diagnosis,Tumor size,Sex\nLUAD,KRAS G12C,2026-03-01,3 cm,F":           "[ignore ignore ignore] Row 2 LUAD|KRAS:G12C",
 	}
 	for _, heading := range []string{"Primary diagnosis", "Histology", "Disease"} {
 		expectedByContent["Name,Age,"+heading+",Findings\nA,61,lung adenocarcinoma,KRAS G12C"] = "[ignore cancer_type] A LUAD|KRAS:G12C"

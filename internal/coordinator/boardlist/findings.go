@@ -21,10 +21,17 @@ var sectionPattern = lazyregexp.New(`:\s*\n`)
 // noFindingPattern matches the statement that a column has no finding. Unlike "not detected", it cannot deny the finding beside it.
 var noFindingPattern = lazyregexp.New(`(?i)^none (detected|found|identified)\.?$`)
 
+var itemSeparatorPattern = lazyregexp.New(`\s*[;\n]\s*`)
+
 var percentUnitPattern = lazyregexp.New(`(\S)( %| ?\(%\))$`)
 
-func (p *Patient) blockFindings(format string, arguments ...any) {
-	p.Annotations = append(p.Annotations, Annotation{Findings, fmt.Sprintf(format, arguments...), true})
+// markDoubt returns text with doubtMark, and records why the patient is not asked while the findings have that mark.
+func (p *Patient) markDoubt(text, format string, arguments ...any) string {
+	text += " " + doubtMark
+	p.Annotations = append(p.Annotations, Annotation{
+		Field: Findings, Message: fmt.Sprintf(format, arguments...), IsBlocking: true, MarkedText: text,
+	})
+	return text
 }
 
 // joinFindings sets the findings of patient from its rows. A heading in a cell ends at another column, and can continue in its own column or merged heading.
@@ -39,7 +46,7 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 			}
 			// After a gene alone the cell can be that gene's result, which the grammar then reports.
 			canBeResult := len(texts) > 0 && l.endsWithGene(texts[len(texts)-1])
-			isOwnColumn := len(rows) == 1 && (!l.header.FindCell(column.Index).IsMergedLeft || column.Role == Marker)
+			isOwnColumn := len(rows) == 1 && (!l.header.FindCell(column.Index).IsMergedLeft || column.Role.hasHeading())
 			switch {
 			case input.IsPlaceholder(text) && (isOwnColumn || !canBeResult):
 				continue
@@ -51,7 +58,7 @@ func (l *layout) joinFindings(rows []table.Row, patient *Patient) {
 				continue
 			case joined == "":
 			case !isOwnColumn && sectionPattern.MatchString(joined):
-				patient.blockFindings("a heading in one cell of findings may apply to the next cell; put the patient's findings into one cell")
+				text = patient.markDoubt(text, "a heading in one cell of findings may apply to the next cell; put the patient's findings into one cell")
 				joined += "; "
 			case isOwnColumn && canBeResult && l.startsWithOtherGene(text, texts[len(texts)-1]): // The full stop keeps the gene out of a list with that result.
 				joined += ". " + notation.CellSeparator + " "
@@ -78,10 +85,10 @@ func (s *Source) startsWithOtherGene(text, previous string) bool {
 	})
 }
 
-// hasOtherFindings reports whether row has a cell in a Findings or Marker column other than column.
+// hasOtherFindings reports whether row has a cell in a Findings, Marker or Negative column other than column.
 func (l *layout) hasOtherFindings(row table.Row, column Column) bool {
 	return slices.ContainsFunc(row.Cells, func(cell table.Cell) bool {
-		return cell.Column != column.Index && (l.getRole(cell) == Findings || l.getRole(cell) == Marker)
+		return cell.Column != column.Index && (l.getRole(cell) == Findings || l.getRole(cell).hasHeading())
 	})
 }
 
@@ -92,12 +99,14 @@ func newNoResultAnnotation(column Column, text string) Annotation {
 // composeFinding returns the text that row has for column, with its heading or its results. It is "" for a column that starts no finding.
 func (l *layout) composeFinding(row table.Row, column Column, patient *Patient) string {
 	switch cell := row.FindCell(column.Index); {
-	case cell.IsMergedLeft && column.Role != Marker:
+	case cell.IsMergedLeft && !column.Role.hasHeading():
 		return ""
 	case column.Role == Findings:
 		return l.appendResults(cell.Text, row, column, patient)
-	case column.Role != Marker || cell.Text == "":
+	case !column.Role.hasHeading() || cell.Text == "":
 		return ""
+	case cutResultWord(column.formatMarkerHeading()) != "":
+		return l.applyResultHeading(column.formatMarkerHeading(), cell.Text)
 	case cell.Text == "-" && l.hasPlusSigns():
 		return l.joinResult(column.formatMarkerHeading(), "negative")
 	case input.IsPlaceholder(cell.Text):
@@ -106,6 +115,18 @@ func (l *layout) composeFinding(row table.Row, column Column, patient *Patient) 
 	default:
 		return l.joinResult(column.formatMarkerHeading(), cell.Text)
 	}
+}
+
+// applyResultHeading returns each finding of text with the result that heading states, or "" for a placeholder.
+func (s *Source) applyResultHeading(heading, text string) string {
+	if input.IsPlaceholder(text) {
+		return ""
+	}
+	// The grammar extends a heading over a list with commas, and reports a doubt at any other separator.
+	if listed := heading + ": " + itemSeparatorPattern.ReplaceAllString(text, ", "); s.isValueOf(Findings, listed) {
+		return listed
+	}
+	return heading + ": " + text
 }
 
 // joinResult returns test with its result, as a report would write them. The unit in a heading such as "PD-L1 (%)" moves to a number.
@@ -166,12 +187,11 @@ func (l *layout) appendResults(test string, row table.Row, testColumn Column, pa
 	case input.IsPlaceholder(test) && !hasResult:
 		return test
 	case input.IsPlaceholder(test):
-		patient.blockFindings("%s", input.NewUnattachedResultError(result).Message)
-		return result
+		return patient.markDoubt(result, "%s", input.NewUnattachedResultError(result).Message)
 	case needsResult && !hasResult:
-		patient.blockFindings("the test %.128q has no result; write its result after it, or remove it", test)
+		return patient.markDoubt(joined, "the test %.128q has no result; write its result after it, or remove it", test)
 	case result != "" && len(l.parseStatements(test)) > 1 && !slices.Equal(l.listFindings(test), l.listFindings(joined)):
-		patient.blockFindings("it is unclear to which of several findings the result %.128q belongs; write each with its own result", result)
+		return patient.markDoubt(joined, "it is unclear to which of several findings the result %.128q belongs; write each with its own result", result)
 	}
 	return joined
 }

@@ -25,8 +25,8 @@ func openSource(content string) (*Source, error) {
 	return OpenWorkbook(testParser, sheets)
 }
 
-// describeList reads content with declaredRoles for the columns that are not known, or else with the guessed roles.
-// The result starts with the guesses in brackets, where "?" is none. "error: CAUSE" follows, or each patient and then the list's notes, separated by " / ".
+// describeList reads content with declaredRoles for the columns that are not known, or else with the proposed roles.
+// The result starts with the proposals in brackets, where "?" is none. "error: CAUSE" follows, or each patient and then the list's notes, separated by " / ".
 // A patient is its label and its profile's key, context and prior therapies, or "!FIELD" for its first problem.
 func describeList(content string, declaredRoles ...Role) string {
 	source, err := openSource(content)

@@ -31,12 +31,17 @@ type Patient struct {
 	IgnoredCells []IgnoredCell `json:"ignored_cells,omitempty"`
 }
 
-// Annotation says how a patient's cells were read. It holds until the value of Field is edited; without a Field, it always holds.
+// doubtMark follows a text of the findings whose meaning the list leaves open. The doubt is a part of the text,
+// so that no edit elsewhere in the cell can end it.
+const doubtMark = "[?]"
+
+// Annotation says how a patient's cells were read.
 type Annotation struct {
 	Field   Role   `json:"field,omitempty"`
 	Message string `json:"message"`
-	// IsBlocking is set if the patient must not be asked while the annotation holds.
-	IsBlocking bool `json:"is_blocking,omitempty"`
+	// IsBlocking is set if the patient must not be asked while the findings contain MarkedText.
+	IsBlocking bool   `json:"is_blocking,omitempty"`
+	MarkedText string `json:"marked_text,omitempty"`
 }
 
 // IgnoredCell is a cell of a column with the role Ignore.
@@ -46,16 +51,35 @@ type IgnoredCell struct {
 	Text string `json:"text"`
 }
 
-// Parse returns the profile of the patient's values, unless an annotation blocks it. Unused starts with the other annotations.
+// Parse returns the profile of the patient's values, unless the findings have a doubt.
+// Unused starts with the annotations that do not block.
 func (p *Patient) Parse(parser *input.Parser) input.RowResult {
-	result := parser.ParseRow(p.Values)
-	for _, annotation := range slices.Backward(p.Annotations) {
-		if annotation.IsBlocking {
-			result.Profile, result.Problems = nil, slices.Insert(result.Problems, 0, input.Problem{Field: string(annotation.Field), Message: annotation.Message})
-		} else {
-			result.Unused = slices.Insert(result.Unused, 0, annotation.Message)
+	var doubts []input.Problem
+	var notes []string
+	for _, annotation := range p.Annotations {
+		if !annotation.IsBlocking {
+			notes = append(notes, annotation.Message)
+		} else if strings.Contains(p.Values.Findings, annotation.MarkedText) {
+			doubts = append(doubts, input.Problem{Field: string(Findings), Message: annotation.Message})
 		}
 	}
+	values := p.Values
+	values.Findings = strings.ReplaceAll(values.Findings, doubtMark, "")
+	if doubts == nil && values != p.Values {
+		doubts = []input.Problem{{Field: string(Findings), Message: "the text before " + doubtMark + " has no clear result"}}
+	}
+	result := parser.ParseRow(values)
+	result.Unused = append(notes, result.Unused...)
+	if doubts == nil {
+		return result
+	}
+	for index, problem := range result.Problems {
+		if problem.Field == string(Findings) {
+			result.Problems[index].Suggestions = nil // each is the whole cell without its marks
+		}
+	}
+	result.Profile = nil
+	result.Problems = append(doubts, result.Problems...)
 	return result
 }
 

@@ -3,11 +3,8 @@ package boardlist
 import (
 	"slices"
 	"strings"
-	"unicode"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
-
-	"golang.org/x/text/unicode/norm"
 )
 
 // Role says what the cells of a column mean.
@@ -24,14 +21,20 @@ const (
 	ECOG           Role = "ecog"
 	PriorTherapies Role = "prior_therapies"
 	Endpoint       Role = "endpoint"
-	Result         Role = "result" // completes the nearest Findings column, whose cells then need a result
-	Detail         Role = "detail" // is joined like Result, but can be blank: a method or a classification
-	Marker         Role = "marker" // is parsed after its own heading, such as "PD-L1" or "Not detected"
+	Result         Role = "result"   // completes the nearest Findings column, whose cells then need a result
+	Detail         Role = "detail"   // is joined like Result, but can be blank: a method or a classification
+	Marker         Role = "marker"   // is parsed after its own heading, such as "PD-L1" or "Not detected"
+	Negative       Role = "negative" // holds what was tested and not found
 	Ignore         Role = "ignore"
 )
 
 // Roles lists the roles that a user can assign.
-var Roles = []Role{Label, CancerType, Findings, Result, Detail, Marker, Stage, Line, ECOG, PriorTherapies, Endpoint, Ignore}
+var Roles = []Role{
+	Label, CancerType, Findings, Negative, Result, Detail, Marker, Stage, Line, ECOG, PriorTherapies, Endpoint, Ignore,
+}
+
+// negativeHeading precedes each cell of a Negative column.
+const negativeHeading = "Negative"
 
 // knownHeadings holds the headings that need no declaration, as foldHeading returns them. The list is closed: the user declares any other.
 var knownHeadings = map[Role][]string{
@@ -49,14 +52,8 @@ var knownHeadings = map[Role][]string{
 // minusSignPattern matches the sign of "Biomarkers (-)", whose cells are not alterations, but not that of "Biomarkers (+/-)".
 var minusSignPattern = lazyregexp.New(`(^|[^+/\s])\s*[-−–](\s*[)\]]|[\s:]*$)`)
 
-// foldHeading keeps only the letters and a minus sign, so that "Biomarker 2" is another column of findings.
-func foldHeading(heading string) string {
-	folded := strings.Join(strings.FieldsFunc(strings.ToLower(norm.NFKC.String(heading)), func(r rune) bool { return !unicode.IsLetter(r) }), "")
-	if minusSignPattern.MatchString(heading) {
-		folded += "-"
-	}
-	return folded
-}
+// foldHeading joins the words of heading, so that "Biomarker 2" is another column of findings.
+func foldHeading(heading string) string { return strings.Join(splitHeading(heading), "") }
 
 func findKnownRole(heading string) Role {
 	folded := foldHeading(heading)
@@ -70,6 +67,9 @@ func findKnownRole(heading string) Role {
 
 // isInProfile reports whether the cells of a column with role r are parsed.
 func (r Role) isInProfile() bool { return r != Unassigned && r != Label && r != Ignore }
+
+// hasHeading reports whether the cells of a column with role r are parsed after a heading.
+func (r Role) hasHeading() bool { return r == Marker || r == Negative }
 
 // isJoined reports whether the cells of a column with role r complete those of a Findings column.
 func (r Role) isJoined() bool { return r == Result || r == Detail }

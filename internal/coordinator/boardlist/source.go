@@ -1,7 +1,8 @@
 // Package boardlist reads a tumor board's list of patients.
 //
 // A list names its patients, so it is never sent to a coordinator: the command and the page's WebAssembly module both run this package.
-// A known heading gives a column its role, and the user declares every other role. A guess is only ever proposed. See journal/column-roles.md.
+// A known heading gives a column its role, and the user declares every other role. A role of the profile is proposed only
+// for a heading of which every word is understood. See journal/column-roles.md.
 package boardlist
 
 import (

@@ -18,9 +18,12 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 
 	s.WriteFile("board.csv", header+"A,LUAD,,\nB,LAUD,EGRF L858R,VII\n")
 	for _, expected := range []string{"row 3, cancer_type", `did you mean "EGFR L858R"`, "row 3, stage"} {
-		s.RequireFailure("query --file board.csv --query-id monday"+connection, expected)
+		s.RequireFailure("query --file board.csv --query-id sunday"+connection, expected)
 	}
-	s.RequireFailure("get monday-2"+connection, "no answer is saved")
+	s.Run("get sunday-2" + connection)
+	s.RequireFailure("get sunday-3"+connection, "no answer is saved")
+	s.WriteFile("board.csv", header+"A,LUAD,,\nB,LUAD,EGFR L858R,IV\n")
+	s.Run("query --file board.csv --query-id sunday" + connection)
 
 	s.WriteFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
 	export := s.Run("query --file board.csv --therapy-level class --csv --query-id monday" + connection)
