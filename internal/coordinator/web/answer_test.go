@@ -189,7 +189,7 @@ func TestNetworkStatusShowsOutages(t *testing.T) {
 	c := startCoordinator(t, newScenario(), definition.DefaultDefinition())
 	b := c.openSignedIn(auth.RoleClinician, "")
 	b.click(`nav a[href="#network"]`)
-	b.waitForText("#network", "Sites online 23 of 24", "Store nodes reachable 2 of 3", "store-1 unreachable", "site-000 offline 3", "never v9.1")
+	b.waitForText("#network", "Sites online 23 of 24", "Store nodes reachable 2 of 3", "store-1 unreachable", "site-000 offline, backup old 3", "never v9.1")
 	b.saveScreenshot("network")
 	c.update(func() { c.scenario.offlineCount = 0 })
 	b.click(".network header button")

@@ -93,6 +93,8 @@ type fakeBackend struct {
 	errorCount int // of the next submissions that fail with 503 after saving
 	// beforeSubmit is nil, or can change the scenario for a query or refuse it.
 	beforeSubmit func(backend.Query) error
+	// editStatus is nil, or changes the network's status.
+	editStatus func(*client.NetworkStatus)
 }
 
 func (b *fakeBackend) update(change func()) {
@@ -167,6 +169,9 @@ func (b *fakeBackend) GetStatus() client.NetworkStatus {
 			Name: site.Name, Region: site.Region, EvidenceVersion: 3, ImportedAt: time.Unix(site.ImportedAt, 0), Online: site.State != evidence.Missing,
 			Release: "v9.1",
 		})
+	}
+	if b.editStatus != nil {
+		b.editStatus(&status)
 	}
 	return status
 }

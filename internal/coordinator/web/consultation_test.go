@@ -142,5 +142,5 @@ func TestNetworkViewIsNeverBlank(t *testing.T) {
 	b.waitForText("#network", "Store nodes")
 	c.abortedPath.Store(new("/v1/status"))
 	b.click(".network header button")
-	b.waitForText("#network", "cannot be reached")
+	b.waitForText(".network", "cannot be reached", "Store nodes")
 }

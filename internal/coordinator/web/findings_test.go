@@ -91,9 +91,9 @@ func TestSeparateHER2EntriesAreOneResult(t *testing.T) {
 	_, b := openLungForm(t)
 	for _, entries := range [][2]string{{"HER2 2+", "HER2 FISH negative"}, {"HER2 FISH negative", "HER2 2+"}} {
 		b.typeKeys(entries[0], kb.Enter, entries[1], kb.Enter)
-		b.waitForText(".criteria", "ERBB2 low")
-		b.click(`[aria-label="Remove ERBB2 low"]`)
-		b.waitUntil(`!document.querySelector(".criteria")?.innerText.includes("ERBB2")`)
+		b.waitForText(".criteria", "HER2 low")
+		b.click(`[aria-label="Remove HER2 low"]`)
+		b.waitUntil(`!document.querySelector(".criteria")?.innerText.includes("HER2")`)
 		b.click("#finding")
 	}
 }
@@ -104,7 +104,7 @@ func TestRemovedItemDoesNotChangeALaterEntry(t *testing.T) {
 	b.waitForText(".criteria", "ER positive")
 	b.click(`[aria-label="Remove HER2 2+"]`)
 	b.typeKeys("HER2 FISH negative", kb.Enter)
-	b.waitForText(".criteria", "ER positive", "ERBB2 negative")
+	b.waitForText(".criteria", "ER positive", "HER2 negative")
 	b.typeKeys("EGFR", kb.Enter, "wild tpye", kb.Enter)
 	b.waitForText("#finding-items .invalid:last-child", "wild tpye")
 	b.click(`[aria-label="Remove wild tpye"]`)
@@ -115,24 +115,24 @@ func TestRemovedItemDoesNotChangeALaterEntry(t *testing.T) {
 func TestImpliedFindingIsNotShownAsMatched(t *testing.T) {
 	_, b := openLungForm(t)
 	b.typeKeys("HER2 1+", kb.Enter, "HER2 negative", kb.Enter)
-	b.waitForText("#finding-items", "ERBB2 negative")
-	b.waitForText(".criteria", "ERBB2 low")
-	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "ERBB2 low"`)
+	b.waitForText("#finding-items", "HER2 negative")
+	b.waitForText(".criteria", "HER2 low")
+	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "HER2 low"`)
 }
 
 func TestInsertedLinesAreReadAsPastedLines(t *testing.T) {
 	_, b := openLungForm(t)
 	b.evaluate(`document.querySelector("#finding").dispatchEvent(new InputEvent("beforeinput", { data: "HER2 3+\nNo mutations detected" }))`)
-	b.waitForText(".criteria", "ERBB2 positive")
+	b.waitForText(".criteria", "HER2 positive")
 	b.evaluate(`((dataTransfer) => (dataTransfer.setData("text", "PD-L1 60%\nNo fusions detected"), document.querySelector("#finding").dispatchEvent(new DragEvent("drop", { dataTransfer }))))(new DataTransfer())`)
 	b.waitForText("#finding-items", "PD-L1 high")
 }
 
 func TestEntryCompletesAReopenedFinding(t *testing.T) {
 	_, b := openForm(t, "cancer_type=IDC&biomarker=ERBB2:negative&biomarker=PIK3CA")
-	b.waitForText(".criteria", "ERBB2 negative")
+	b.waitForText(".criteria", "HER2 negative")
 	b.fillInput("#finding", "HER2 2+")
-	b.waitForText(".criteria", "ERBB2 low", "PIK3CA (any alteration)")
+	b.waitForText(".criteria", "HER2 low", "PIK3CA (any alteration)")
 }
 
 // expectFindingItems enters entries, which "|" separates, and waits for the expected items. "!" marks an invalid one.

@@ -57,13 +57,13 @@ func TestWholeReportByKeyboardOnly(t *testing.T) {
 	b.typeKeys(kb.ArrowRight, kb.ArrowRight, kb.ArrowRight, kb.ArrowRight, kb.Tab, kb.ArrowRight, kb.ArrowRight, kb.Tab, "osim")
 	b.waitForOption("osimertinib")
 	b.typeKeys(kb.ArrowDown, kb.Enter)
-	b.waitForText("#interpretation", "EGFR T790M · EGFR exon19del · stage IV · line 2", "ALK EML4::ALK, ERBB2 amp, MSI stable, TP53 R273H", "Prior therapies: EGFR inhibitor")
+	b.waitForText("#interpretation", "EGFR T790M · EGFR exon19del · stage IV · line 2", "ALK EML4::ALK, HER2 amp, MSI stable, TP53 R273H", "Prior therapies: EGFR inhibitor")
 	c.expectSubmittedProfiles()
 
 	b.pressTabUntil("#submit")
 	b.typeKeys(kb.Enter)
 	b.waitForText(".unranked", "EGFR inhibitor", "It has already failed")
-	b.waitForText(".caveats", "HER2 therapy targets ERBB2, which is only in the context")
+	b.waitForText(".caveats", "HER2 therapy targets HER2, which is only in the context")
 	b.waitUntil(`document.activeElement.matches("#answer h1")`)
 	c.expectSubmittedProfiles("LUAD|EGFR:T790M;EGFR:exon19del|IV|2 [ALK:EML4::ALK ERBB2:amp MSI:stable TP53:R273H] [egfr_inhibitor osimertinib]")
 	b.saveScreenshot("report")
@@ -117,15 +117,15 @@ func checkUnknownTerms(t *testing.T, fusion, expectedContext string) {
 func TestLinkFillsFormWithoutSubmitting(t *testing.T) {
 	c := startCoordinator(t, newScenario(), definition.DefaultDefinition())
 	b := c.openSignedIn(auth.RoleClinician, "cancer_type=&biomarker=HER2%3Aamp&context=MSS&context=ALK%3AEML4%3A%3AALK&stage=IVB&line=2L&prior_therapy=taxane")
-	b.waitForText("#interpretation", "Any cancer type · ERBB2 amp · stage IV · line 2", "ALK EML4::ALK, MSI stable", "Taxane")
+	b.waitForText("#interpretation", "Any cancer type · HER2 amp · stage IV · line 2", "ALK EML4::ALK, MSI stable", "Taxane")
 	b.evaluate(`location.hash = "cancer_type=SKCM&stage=VII"`)
-	b.waitForText("#result [role=alert]", "check every field", "VII")
+	b.waitForText("#link-notice [role=alert]", "check every field", "VII")
 	c.expectSubmittedProfiles()
 }
 
 func TestLinkParametersAreReadOrNamed(t *testing.T) {
 	c, b := openForm(t, "cancer_type=NSCLC&context_cancer_type=LUAD&biomarkers=EGFR:L858R&prior_therapies=osimertinib,carboplatin&qualifier=brain+metastases&mutation=T790M&line=1&line=2")
-	b.waitForText("#result [role=alert]", "not read: mutation=T790M, line=2")
+	b.waitForText("#link-notice [role=alert]", "not read: mutation=T790M, line=2")
 	b.waitForText(".criteria", "EGFR L858R")
 	b.submitForm()
 	c.expectSubmittedProfiles("NSCLC|EGFR:L858R||1 [] [carboplatin egfr_inhibitor osimertinib platinum]")

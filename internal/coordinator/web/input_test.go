@@ -67,7 +67,7 @@ func TestCorrectionKeepsItsHeading(t *testing.T) {
 func TestCorrectionKeepsTheRestOfTheCancerType(t *testing.T) {
 	_, b := openForm(t, "")
 	for text, expected := range map[string]string{
-		"stage IV lung adenocarcnoma": "(LUAD) · stage IV", "HER2+ breast cancr": "ERBB2 positive", "triple negative breast cancr": "negative", "small cell lung cancr": "(SCLC)",
+		"stage IV lung adenocarcnoma": "(LUAD) · stage IV", "HER2+ breast cancr": "HER2 positive", "triple negative breast cancr": "negative", "small cell lung cancr": "(SCLC)",
 	} {
 		b.click(".profile-form .actions button:last-child")
 		b.waitForText("#interpretation", "Enter a cancer type")
@@ -102,7 +102,7 @@ func TestLateLinkKeepsTypedText(t *testing.T) {
 	gate.waitForRequest()
 	b.typeInto("#cancer-type", "PAAD")
 	gate.releaseRequests()
-	b.waitForText("#result [role=alert]", "was not loaded")
+	b.waitForText("#link-notice [role=alert]", "was not loaded")
 	b.waitUntil(`document.querySelector("#cancer-type").value === "PAAD" && location.hash === ""`)
 }
 

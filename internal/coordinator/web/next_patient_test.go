@@ -7,8 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // These tests check that a request holds what the form shows, and nothing of an earlier patient.
@@ -41,10 +45,44 @@ func TestPatientsOwnCancerTypeIsShownAndCanBeRemoved(t *testing.T) {
 	b.waitForText("#interpretation", "own cancer type: LUSC")
 	c.askAgain(b)
 	b.waitForText("#answer .unmatched", "LUSC")
-	b.clickButton("Remove “LUSC”")
+	b.clickNow(`#own-cancer-type [aria-label="Remove LUSC"]`)
 	if ownType := c.askAgain(b).Profile.ContextCancerType; ownType != "" {
 		t.Errorf("context_cancer_type is %q, expected none", ownType)
 	}
+}
+
+func TestQualifierOfASavedAnswerIsAnItemOfTheFindings(t *testing.T) {
+	c, b := openForm(t, "")
+	b.fillInput("#cancer-type", "gallbladder cancer")
+	b.fillInput("#finding", "FGFR2 fusion; DPYD*2A; germline BRCA2 S1982fs")
+	b.waitForText("#finding-items", "Also states: germline")
+	queryID := c.askAgain(b).ID
+
+	b = c.openSignedIn(auth.RoleClinician, "query="+queryID)
+	b.waitForText("#finding-items", "FGFR2 fusion", "dpd deficiency", "germline")
+	b.checkWidths("reopened-qualifiers")
+	b.run(chromedp.Reload())
+	b.waitForText("#finding-items", "dpd deficiency")
+	b.clickNow(`[aria-label="Remove FGFR2 fusion"]`)
+	require.Equal(t, strings.Join(c.askAgain(b).Profile.Qualifiers, ", "), "dpd deficiency, germline")
+
+	b.evaluate(`document.querySelector("#cancer-type").value = ""`)
+	b.fillInput("#cancer-type", "COAD")
+	b.waitUntil(`!(document.querySelector("#finding-items .remove")?.click(), document.querySelector("#finding-items li"))`)
+	if tumor := c.askAgain(b).Profile; !tumor.Equal(profile.Profile{CancerType: "COAD", Endpoint: tumor.Endpoint}) {
+		t.Errorf("the next patient's profile is %#v, expected only the typed cancer type", tumor)
+	}
+}
+
+func TestQualifierInADraftOfTheEarlierReleaseBecomesAnItem(t *testing.T) {
+	c, b := openForm(t, "")
+	b.fillInput("#cancer-type", "COAD")
+	b.waitForText(".criteria", "COAD")
+	b.evaluate(`((drafts) => (drafts.form.state.profile.qualifiers = ["dpd deficiency"],
+		sessionStorage.setItem("oncopool.drafts", JSON.stringify(drafts))))(JSON.parse(sessionStorage["oncopool.drafts"]))`)
+	b.run(chromedp.Reload())
+	b.waitForText("#finding-items", "dpd deficiency")
+	require.Equal(t, strings.Join(c.askAgain(b).Profile.Qualifiers, ", "), "dpd deficiency")
 }
 
 func TestProposedEarlierTherapyEndsWithThePriorTherapies(t *testing.T) {
@@ -74,7 +112,7 @@ func TestCompletionAndCorrectionKeepTheWholeDiagnosis(t *testing.T) {
 	b.clickButton("Clear")
 	b.fillInput("#cancer-type", "HRE2-positive breast cancer")
 	b.clickNow("#cancer-type-error button")
-	b.waitForText(".criteria", "ERBB2 positive")
+	b.waitForText(".criteria", "HER2 positive")
 }
 
 func TestTokenInALinkChangesNoSpaceIntoASign(t *testing.T) {
@@ -84,7 +122,7 @@ func TestTokenInALinkChangesNoSpaceIntoASign(t *testing.T) {
 
 func TestDisplacedMatchChoiceIsExplained(t *testing.T) {
 	_, b := openForm(t, "cancer_type=HER2-positive+breast+cancer")
-	b.waitForText(".criteria", "ERBB2")
+	b.waitForText(".criteria", "HER2")
 	b.fillInput("#finding", "PIK3CA H1047R, TP53 R273H, ARID1A Q456*")
 	b.waitForText(".criteria", "PIK3CA")
 	b.clickNow(`[aria-label="Match TP53 R273H"]`)
@@ -131,7 +169,7 @@ func TestRequestEqualsTheVisibleFormAfterRandomActions(t *testing.T) {
 		func() { enterText("#cancer-type", choose("LUAD", "LUSC", "NSCLC with brain metastases", "PAAD")) },
 		func() { enterText("#finding", choose("EGFR L858R", "TP53 R273H", "KRAS G12C")) },
 		func() { enterText("#prior-therapy", choose("osimertinib", "carboplatin", "docetaxel")) },
-		func() { clickAny(".items .remove, #interpretation button") },
+		func() { clickAny(".items .remove") },
 		func() { clickAny("[name=stage], [name=endpoint], [name=therapy_level]") },
 		func() { clickAny(".other-level a, .endpoints a") },
 		func() { b.evaluate("history.back()") },
@@ -148,7 +186,7 @@ func TestRequestEqualsTheVisibleFormAfterRandomActions(t *testing.T) {
 		tumor := c.askAgain(b).Profile
 		// askAgain has interpreted the form, so the preview is current.
 		preview := strings.ToLower(b.evaluate(`document.querySelector("#interpretation").textContent`))
-		inputs := strings.ToLower(b.evaluate(`[...document.querySelectorAll(".profile-form :is([type=text], :checked, .item-text, #interpretation button)")].map((e) => e.value || e.textContent)`))
+		inputs := strings.ToLower(b.evaluate(`[...document.querySelectorAll(".profile-form :is([type=text], :checked, .item-text, .item-details)")].map((e) => e.value || e.textContent)`))
 		values := slices.Concat([]string{tumor.ContextCancerType, tumor.After, tumor.Stage}, tumor.Qualifiers)
 		for _, finding := range slices.Concat(tumor.Biomarkers, tumor.Context) {
 			values = append(values, finding.Gene+" "+finding.Variant)

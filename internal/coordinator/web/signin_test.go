@@ -94,7 +94,7 @@ func TestOIDCSignInReturnsToPrefilledLink(t *testing.T) {
 	provider.QueueUser(&mockoidc.MockUser{Subject: "u1", Groups: []string{"oncology"}})
 	b := openTab(t, c.url+"/#cancer_type=IDC&biomarker=HER2+&stage=IVB&line=2L&prior_therapy=paclitaxel")
 	b.click(".issuers a")
-	b.waitForText("#interpretation", "(IDC) · ERBB2 positive · stage IV · line 2", "Taxane")
+	b.waitForText("#interpretation", "(IDC) · HER2 positive · stage IV · line 2", "Taxane")
 	c.expectSubmittedProfiles()
 	b.submitForm()
 	c.expectSubmittedProfiles("IDC|ERBB2:positive|IV|2 [] [taxane]")
@@ -140,7 +140,7 @@ func TestSignInAfterFailoverKeepsTheLink(t *testing.T) {
 	b.evaluate(fmt.Sprintf(`(sessionStorage.setItem("oncopool.token", %q), location.hash = "cancer_type=IDC&biomarker=HER2+")`, c.issueExpiredToken()))
 	b.click(".issuers a")
 	b.waitForText("#account", "u1")
-	b.waitForText(".criteria", "(IDC) · ERBB2 positive")
+	b.waitForText(".criteria", "(IDC) · HER2 positive")
 }
 
 func TestSignInAtAnotherOriginLeavesNoListBehind(t *testing.T) {

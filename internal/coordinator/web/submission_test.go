@@ -59,7 +59,7 @@ func TestTabPreviewsFindingsWithTheDriverMatched(t *testing.T) {
 
 func TestNewQueryEmptiesTheForm(t *testing.T) {
 	c, b := openForm(t, "cancer_type=IDC&biomarker=HER2+&stage=IV&line=2&prior_therapy=taxane&endpoint=alive_12m")
-	b.waitForText("#interpretation", "ERBB2 positive", "Alive")
+	b.waitForText("#interpretation", "HER2 positive", "Alive")
 	b.click("nav a")
 	b.waitForText("#interpretation", "Enter a cancer type")
 
@@ -78,7 +78,7 @@ func TestLinkWithAnUnknownTermKeepsItsOtherFields(t *testing.T) {
 	_, b := openForm(t, "cancer_type=breast+cancer&biomarker=HER2+&context=EGRF:L858R&context=ER+PR-&stage=IVB&line=2L")
 	b.waitForText("#finding-error button", "EGFR")
 	b.click("#finding-error button")
-	b.waitForText("#interpretation", "(BREAST) · ERBB2 positive · stage IV · line 2", "EGFR L858R, ER positive, PR negative")
+	b.waitForText("#interpretation", "(BREAST) · HER2 positive · stage IV · line 2", "EGFR L858R, ER positive, PR negative")
 }
 
 func TestDoubleClickSubmitsOnce(t *testing.T) {

@@ -11,12 +11,14 @@ import { listCriteria } from "./format.js";
  * @property {number} row_number
  * @property {string} label
  * @property {Record<string, string>} values
- * @property {{field?: string, message: string}[]} [annotations]
+ * @property {{field?: string, message: string, is_blocking?: boolean}[]} [annotations]
  * @property {{column_name: string, text: string}[]} [ignored_cells]
  * @property {string} [queryId]
+ * @property {string} [earlierQueryId] Has the answer that is shown until queryId has one.
  * @property {string[]} [notes] What is not in the profile.
  */
 
+const doubtMark = "[?]"; // boardlist.doubtMark
 const maxSuggestionCount = 3;
 const columnLabels = { cancer_type: "Cancer type", findings: "Findings", stage: "Stage", line: "Line", prior_therapies: "Prior therapies" };
 
@@ -46,8 +48,9 @@ export function createEditorRow(patient, callParser, { onEdit, onGeneFound }) {
 
   function setValue(column, value) {
     patient.values[column] = value;
-    patient.annotations = patient.annotations?.filter(({ field }) => field !== column);
-    patient.queryId = undefined; // another profile needs another id
+    // The note that the cancer type is missing ends with it. A doubt ends with its mark, and the other notes describe the file.
+    if (column === "cancer_type" && value.trim()) patient.annotations = patient.annotations?.filter(({ field }) => field !== column);
+    Object.assign(patient, { queryId: undefined, earlierQueryId: undefined }); // another profile needs another id
     updatePreview();
     onEdit();
   }
@@ -70,6 +73,7 @@ export function createEditorRow(patient, callParser, { onEdit, onGeneFound }) {
     row.isValid = profile !== undefined;
     for (const [column, input] of Object.entries(inputs)) input.ariaInvalid = problems.some(({ field }) => field === column) ? "true" : null;
     setChildren(preview, problems.map(renderProblem),
+      patient.values.findings.includes(doubtMark) && html.p({ class: "hint" }, `Replace each ${doubtMark} with the result, or remove its text.`),
       profile && [html.p({ class: "criteria" }, listCriteria(profile, result.cancer_type_name).join(" · ")), renderUnmatchedFields(profile)],
       renderNotes(unused.filter((note) => note !== ignoredColumnsNote)),
       patient.ignored_cells && html.p({ class: "hint ignored-cells" }, "Not read: ", patient.ignored_cells.map((cell) => `${cell.column_name}: ${cell.text}`).join(" · ")));

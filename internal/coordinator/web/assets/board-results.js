@@ -1,4 +1,5 @@
 // The results of a board list. A row is {patient, isFinished} with a consultation or an error once there is one.
+// It has both if asking again has failed.
 
 import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
@@ -22,7 +23,8 @@ function renderCells({ patient, consultation, error, isFinished }) {
   };
   return [
     html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer), renderNotes(patient.notes)),
-    html.td(renderIncomplete(consultation), html.p(renderHeadline(exact)),
+    html.td(error && html.p({ class: "field-error" }, `This is the earlier answer. ${error.message}`),
+      renderIncomplete(consultation), html.p(renderHeadline(exact)),
       broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${formatInternalNames(summary.relaxed)}: `, renderHeadline(broader)),
       summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…"),
       renderFollowUpLinks(consultation, summary.query_id, getAnswerHash)),

@@ -3,14 +3,20 @@
 import { createAlert, createButton, html, setChildren } from "./dom.js";
 import { loadModule, loadParser } from "./parser.js";
 
-/** @typedef {{index: number, id: string, heading: string, second_heading: string, examples: string[], role: string, is_known: boolean}} Column A boardlist.Column. */
+/** @typedef {{index: number, id: string, heading: string, second_heading: string, examples: string[], role: string, is_known: boolean, choices?: string[]}} Column A boardlist.Column. */
 /** @typedef {{id: string, columns: Column[], buildList: () => object}} Layout buildList returns the boardlist.List for the current roles, or throws. */
 
 const maxFileSize = 2 << 20;
 const roleLabels = {
-  label: "Label", cancer_type: "Cancer type", findings: "Findings, or the name of a test", result: "Result of that test", detail: "Method or other detail of that test",
+  label: "Label", cancer_type: "Cancer type", findings: "Findings that are present, or tests with a result column", negative: "Tested and negative",
+  result: "Result of that test", detail: "Method or other detail of that test",
   marker: "Read after its heading, as in “PD-L1: 60%”", stage: "Stage", line: "Line of therapy", ecog: "ECOG performance status", prior_therapies: "Prior therapies that have failed", endpoint: "Endpoint", ignore: "Ignore",
 };
+const choiceLabels = {
+  ...roleLabels, findings: "Present", detail: "Detail of that test", marker: "Result of its heading",
+};
+// Version 1 has no number. It saved guesses that the user may have confirmed without reading.
+const savedRolesVersion = 2;
 // A second heading, such as a title with the meeting's date, cannot reverse the cells of these roles.
 const titleIndependentRoles = ["label", "cancer_type", "stage", "line", "ecog", "endpoint", "ignore"];
 const exampleText = `Label,Cancer type,Findings,Stage,Line,Prior therapies
@@ -70,25 +76,32 @@ export function renderListSource(text, onTextEdit, onLoad) {
  */
 export function openSavedRoles(owner) {
   const formatKey = (layout) => `oncopool.roles/${owner}/${layout.id}`;
-  const readRoles = (layout) => JSON.parse(localStorage.getItem(formatKey(layout))) ?? {};
+  /** Of the roles of version 1, it keeps those of labels, and those that are also proposed now. */
+  function readRoles(layout) {
+    const { version, ...rolesById } = JSON.parse(localStorage.getItem(formatKey(layout))) ?? {};
+    const isReliable = ([key, role]) => version === savedRolesVersion || role === "label"
+      || layout.columns.some((column) => [column.id, String(column.index)].includes(key) && column.role === role);
+    return Object.fromEntries(Object.entries(rolesById).filter(isReliable));
+  }
   return {
     /** Applies the saved roles, and returns whether every column now has a known or confirmed one. @param {Layout} layout */
     restoreRoles(layout) {
       const rolesById = readRoles(layout);
-      const isGuessConfirmed = ({ index, role }) => titleIndependentRoles.includes(role) && rolesById[index] === role;
+      const isProposalConfirmed = ({ index, role }) => titleIndependentRoles.includes(role) && rolesById[index] === role;
       for (const column of layout.columns) {
         // A column can have been ignored only because of its earlier second heading.
         const earlierRole = column.second_heading && rolesById[column.index] !== "ignore" ? rolesById[column.index] : undefined;
         column.role = rolesById[column.id] ?? (titleIndependentRoles.includes(earlierRole) ? earlierRole : column.role);
       }
-      return layout.columns.every((column) => column.is_known || column.id in rolesById || isGuessConfirmed(column));
+      return layout.columns.every((column) => column.is_known || column.id in rolesById || isProposalConfirmed(column));
     },
     /** @param {Layout} layout */
     hasRoles: (layout) => localStorage.getItem(formatKey(layout)) !== null,
     /** @param {Layout} layout */
     saveRoles(layout) {
       const entries = layout.columns.flatMap(({ id, index, role }) => [[id, role], [index, role]]);
-      localStorage.setItem(formatKey(layout), JSON.stringify({ ...readRoles(layout), ...Object.fromEntries(entries) }));
+      const saved = { ...readRoles(layout), ...Object.fromEntries(entries), version: savedRolesVersion };
+      localStorage.setItem(formatKey(layout), JSON.stringify(saved));
     },
   };
 }
@@ -98,9 +111,15 @@ function renderColumn(column) {
   const name = [column.heading, column.second_heading].filter(Boolean).join(" / ") || `Column ${column.index + 1} (no heading)`;
   const select = html.select({ id: `column-role-${column.index}`, required: true, onchange: () => (column.role = select.value) },
     [["", "Choose…"], ...Object.entries(roleLabels)].map(([value, label]) => html.option({ value, selected: value === column.role }, label)));
+  const renderChoice = (role) => createButton(choiceLabels[role], () => {
+    select.value = role;
+    column.role = role;
+  }, { "data-role": role });
+  const choices = column.choices && html.div({ class: "suggestions", role: "group", "aria-label": `Roles for ${name}` },
+    column.choices.map(renderChoice));
   return html.tr(html.th({ scope: "row" }, html.label({ for: select.id }, html.bdi(name))),
-    html.td(select, !column.is_known && [" ", html.span({ class: "tag caution" }, "Check")]),
-    html.td({ class: "hint" }, column.examples.slice(0, 3).map((text) => text.slice(0, 60)).join(" · ")));
+    html.td({ class: "hint" }, column.examples.slice(0, 3).map((text) => text.slice(0, 60)).join(" · ")),
+    html.td(select, choices ?? (!column.is_known && [" ", html.span({ class: "tag caution" }, "Check")])));
 }
 
 /** @param {Layout} layout gets the chosen roles. @param {() => void} onConfirm can throw. @param {Error} [initialError] is why the current roles give no list. */
@@ -114,8 +133,9 @@ export function renderColumnRoles(layout, onConfirm, initialError) {
     }
   }
   return [
-    html.p("Check what each column holds. An ignored column has no effect on any answer, even if it denies a finding. This browser remembers your choice for lists with these headings."),
-    html.table({ id: "board-columns", class: "stacked" }, html.thead(html.tr(["Column", "Holds", "Examples"].map((heading) => html.th({ scope: "col" }, heading)))),
+    html.p("Check what each column holds, and choose where its heading does not say. ",
+      "An ignored column has no effect on any answer, even if it denies a finding. This browser remembers your choice for lists with these headings."),
+    html.table({ id: "board-columns", class: "stacked" }, html.thead(html.tr(["Column", "Examples", "Holds"].map((heading) => html.th({ scope: "col" }, heading)))),
       html.tbody(layout.columns.map(renderColumn))),
     errorArea,
     html.div({ class: "actions" }, createButton("Use these columns", confirmRoles, { id: "board-confirm", class: "primary" })),

@@ -24,7 +24,7 @@ async function runConcurrently(items, handleItem) {
 export function createBoard(drafts) {
   const element = html.div({ class: "board" });
   const consultations = openConsultations(drafts);
-  const completeConsultations = new Map(); // by query id
+  const latestConsultations = new Map(); // by query id
   let list = drafts.load("board"); // {patients, notes, isEditing}
   let listLayout; // of list, until a reload
   const savedRoles = openSavedRoles(drafts.owner);
@@ -74,10 +74,12 @@ export function createBoard(drafts) {
   }
 
   function renderEditorStatus(rows) {
-    const [total, invalidCount, notedCount] = [formatCount(rows.length, "patient"), rows.filter((row) => !row.isValid).length, rows.filter((row) => row.patient.annotations?.length).length];
+    const total = formatCount(rows.length, "patient");
+    const invalidCount = rows.filter((row) => !row.isValid).length;
+    const hasNotes = rows.some(({ patient }) => patient.annotations?.some((annotation) => !annotation.is_blocking));
     if (invalidCount > 0) return html.p({ class: "notice" }, `Not understood: ${invalidCount} of ${total}. Correct the marked cells, or ask about the others first.`);
     const ending = list.patients.some((patient) => patient.queryId) ? "" : " No site has been asked yet.";
-    if (notedCount > 0 || list.notes?.length) return html.p({ class: "notice" }, `${total}. Check the notes on what was not read.${ending}`);
+    if (hasNotes || list.notes?.length) return html.p({ class: "notice" }, `${total}. Check the notes on what was not read.${ending}`);
     return html.p({ class: "notice success" }, `${total}, all understood.${ending}`);
   }
 
@@ -121,13 +123,20 @@ export function createBoard(drafts) {
     saveList(); // before the request, so that a reload repeats the same id
   }
 
-  async function loadConsultation(queryId, onPartial) {
-    const consultation = completeConsultations.get(queryId) ?? await consultations.loadConsultation(queryId, { onPartial });
-    if (!consultation.is_incomplete) completeConsultations.set(queryId, consultation);
-    return consultation;
+  const isComplete = (queryId) => latestConsultations.has(queryId) && !latestConsultations.get(queryId).is_incomplete;
+
+  /** Returns the latest answer that this page has received for patient, or undefined. */
+  const findConsultation = ({ queryId, earlierQueryId }) => latestConsultations.get(queryId) ?? latestConsultations.get(earlierQueryId);
+
+  async function loadConsultation(queryId, onPartial = () => {}) {
+    if (!isComplete(queryId)) latestConsultations.set(queryId, await consultations.loadConsultation(queryId, { onPartial }));
+    return latestConsultations.get(queryId);
   }
 
-  /** Sets the consultation or the error of each row, and calls onChange with the row's index. It stops when isShown returns false. */
+  /**
+   * Sets the consultation or the error of each row, and calls onChange with the row's index. It stops when isShown returns false.
+   * A row with an error keeps its earlier consultation.
+   */
   async function loadRows(rows, isShown, onChange) {
     let currentParser, outageError;
     await runConcurrently(rows.entries(), async ([index, row]) => {
@@ -137,7 +146,7 @@ export function createBoard(drafts) {
           if (isShown()) assignQuery(row.patient, callParser); // in another step, the row may have been edited
         }
         if (!isShown()) return;
-        if (outageError && !completeConsultations.has(row.patient.queryId)) throw outageError;
+        if (outageError && !isComplete(row.patient.queryId)) throw outageError;
         row.consultation = await loadConsultation(row.patient.queryId, (partial) => {
           row.consultation = partial;
           onChange(index);
@@ -145,6 +154,9 @@ export function createBoard(drafts) {
       } catch (error) {
         if (error.status === 0) outageError = error; // each further row would wait for the same timeouts
         row.error = error;
+        const { earlierQueryId } = row.patient;
+        // After a reload the earlier answer is not in memory. If it cannot be read either, the row shows error.
+        if (earlierQueryId && !outageError) row.consultation ??= await loadConsultation(earlierQueryId).catch(() => undefined);
       }
       row.isFinished = true;
       onChange(index);
@@ -163,7 +175,7 @@ export function createBoard(drafts) {
 
   async function showResults() {
     list.isEditing = false;
-    const rows = list.patients.map((patient) => ({ patient }));
+    const rows = list.patients.map((patient) => ({ patient, consultation: findConsultation(patient) }));
     const progress = html.progress({ max: rows.length, value: 0, "aria-label": "Patients answered" });
     const status = html.div({ id: "board-status", class: "actions screen-only", role: "status" }, progress);
     const { table, updateRow } = renderResultTable(rows);
@@ -177,16 +189,21 @@ export function createBoard(drafts) {
     });
     if (!isShown()) return;
     // The old id would return the saved escalation or the same refusal.
-    const renewedRows = rows.filter(({ consultation, error }) => consultation?.can_retry || error?.isTransient === false);
+    const renewedRows = rows.filter(({ consultation, error }) => (error ? error.isTransient === false : consultation?.can_retry));
     const limitedRows = rows.filter(({ error }) => error?.status === 429);
     const askAgain = () => {
-      for (const { patient } of renewedRows) patient.queryId = undefined;
+      for (const { patient, error } of renewedRows) {
+        if (!error) patient.earlierQueryId = patient.queryId;
+        patient.queryId = undefined;
+      }
       showResults();
     };
     const incompleteRows = rows.filter(({ consultation }) => consultation?.is_incomplete);
+    const earlierCount = rows.filter(({ consultation, error }) => consultation && error).length;
     const isRetryable = ({ error }) => error?.isTransient || (error?.status === 429 && error.retryAfterSeconds <= maxShortWaitSeconds);
     const canAskAgain = renewedRows.length > limitedRows.length || incompleteRows.length > 0 || rows.some(isRetryable);
     setChildren(status, html.p(`${rows.filter((row) => row.consultation).length - incompleteRows.length} of ${formatCount(rows.length, "patient")} answered.`),
+      earlierCount > 0 && createAlert(`Asking again has failed for ${formatCount(earlierCount, "patient")}, so the earlier answers are shown.`),
       incompleteRows.length > 0 && createAlert(`The answer is incomplete for ${incompleteRows.map(({ patient }) => patient.label).join(", ")}, because a further query `,
         incompleteRows.some(({ consultation }) => consultation.is_refused) ? "was refused, as it is at your daily limit." : "has failed."),
       limitedRows.length > 0 && createAlert(`Your daily limit is reached, so ${formatCount(limitedRows.length, "patient")} could not be asked. ${limitedRows[0].error.message}`),

@@ -31,8 +31,11 @@ export function createButton(label, onclick, attributes = {}) {
   return html.button({ type: "button", onclick, ...attributes }, label);
 }
 
+/** Returns the error of a user's action. If the caller inserts it in the current task, it scrolls into view. */
 export function createAlert(...children) {
-  return html.div({ class: "notice danger", role: "alert" }, children);
+  const alert = html.div({ class: "notice danger", role: "alert" }, children);
+  requestAnimationFrame(() => alert.scrollIntoView({ block: "nearest" }));
+  return alert;
 }
 
 export function setDocumentTitle(title) {

@@ -46,9 +46,9 @@ export function createField({ label, hint }, combobox, control = combobox.elemen
 
 /**
  * Returns a field whose entries form a list, field.items. addText(text) adds the items of entered text,
- * formatItem(item) is an item's text, and renderControls(item) returns its optional controls.
+ * formatItem(item) is an item's text, formatDetails(item) what else it adds to the profile, and renderControls(item) returns its controls.
  */
-export function createListField({ addText, formatItem, renderControls, onRemove, ...options }) {
+export function createListField({ addText, formatItem, formatDetails, renderControls, onRemove, ...options }) {
   const list = html.ul({ id: `${options.id}-items`, class: "items", "aria-label": options.label });
   const combobox = createCombobox({ ...options, onCommit: () => field.commitInput() });
   const addButton = createButton("Add", () => {
@@ -88,6 +88,7 @@ export function createListField({ addText, formatItem, renderControls, onRemove,
       setChildren(list, items.map((item) => html.li(
         html.span({ class: "item-text" }, formatItem(item)), renderControls?.(item),
         createButton("×", () => removeItem(item), { class: "remove", "aria-label": `Remove ${formatItem(item)}` }),
+        formatDetails?.(item) && html.span({ class: "item-details hint" }, `Also states: ${formatDetails(item)}`),
       )));
       [...list.querySelectorAll("[aria-label]")].find((control) => control.ariaLabel === focusedLabel)?.focus();
     },

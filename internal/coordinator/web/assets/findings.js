@@ -2,23 +2,29 @@
 
 import { createButton, html } from "./dom.js";
 import { createListField } from "./fields.js";
-import { formatBiomarker } from "./format.js";
+import { formatBiomarker, formatGene } from "./format.js";
 import { listTerms, lookUpGene } from "./parser.js";
 
-/** @typedef {{text: string, origin?: string}} Entry A form.Entry. */
+/** @typedef {{text: string, origin?: string, reason?: string, qualifiers?: string[]}} Entry A form.Entry. */
 /** @typedef {{field: string, message: string, suggestions?: string[], unknown_symbol?: string}} Problem An input.Problem. */
-/** @typedef {{id: string, gene: string, variant?: string, is_matched?: boolean, text?: string, reason?: string, problem?: Problem}} Item A form.Item. */
+/** @typedef {{id: string, gene: string, variant?: string, is_matched?: boolean, text?: string, reason?: string, problem?: Problem, qualifiers?: string[]}} Item A form.Item. */
 
 const reasonLabels = { synonymous: "synonymous", benign: "benign", uncertain: "uncertain", failed: "no result", absent: "not found" };
 
 /** @param {Item} item */
 const formatItem = (item) => item.text ?? formatBiomarker(item);
 
+/** A gene with a clinical name has its symbol as the label. @param {{value: string, label?: string}} term */
+function createGeneOption({ value: symbol, label }) {
+  const name = formatGene(symbol);
+  return { value: name, label: name === symbol ? label : symbol, isPrefix: true };
+}
+
 /** @param {string} text */
 async function listFindingOptions(text) {
   if (/[,;]/.test(text)) return [];
   const [, gene, variant] = /^([^\s:]+)(?!::)[\s:]+(.*)$/.exec(text) ?? [];
-  if (variant === undefined) return (await listTerms("genes", text)).map((term) => ({ ...term, isPrefix: true }));
+  if (variant === undefined) return (await listTerms("genes", text)).map(createGeneOption);
   const options = (await listTerms("variants", variant, gene)).map((term) => ({ value: `${gene} ${term.value}` }));
   return variant === "" ? [{ value: gene, label: "any alteration, or type a change" }, ...options] : options;
 }
@@ -42,7 +48,8 @@ export function createFindingsField(onChange) {
   let callParser;
   const field = createListField({
     id: "finding", label: "Findings", hint: "Enter the whole report. Up to two are matched, drivers first; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
-    listOptions: listFindingOptions, formatItem, renderControls, addText, onRemove: (item) => applyEdit(item, {}),
+    listOptions: listFindingOptions, formatItem, formatDetails: (item) => item.qualifiers?.join(", "), renderControls, addText,
+    onRemove: (item) => applyEdit(item, {}),
   });
 
   /** @param {Item} item @param {{text?: string, suggestion_index?: number, matched_ids?: string[]}} edit */
@@ -72,6 +79,7 @@ export function createFindingsField(onChange) {
   function renderControls(item) {
     if (item.reason === "performance status") return html.span({ class: "match" }, "Performance status");
     if (item.reason === "condition") return html.span({ class: "match" }, "For the clinical rules, not matched");
+    if (item.reason === "qualifier") return html.span({ class: "match" }, "Stated, not matched");
     if (item.reason) return html.span({ class: "match" }, `Not used: ${reasonLabels[item.reason] ?? item.reason}`);
     // An edit outlasts an empty input, because its text would otherwise lose its heading.
     if (item.id === editedItem?.id) {
@@ -90,10 +98,11 @@ export function createFindingsField(onChange) {
   }
 
   return Object.assign(field, {
-    /** Fills the field from a saved answer or a link, whose gene can be a whole text. */
-    setFindings(biomarkers = [], context = []) {
+    /** Fills the field from a saved answer or a link, whose gene can be a whole text. Each qualifier becomes an item. */
+    setFindings({ biomarkers = [], context = [], qualifiers = [] }) {
       const createEntry = (origin) => ({ gene, variant }) => ({ text: [gene, variant].filter(Boolean).join(":"), origin });
-      field.setState({ entries: [...biomarkers.map(createEntry("reopened")), ...context.map(createEntry("reopened_context"))] });
+      const qualifierEntries = qualifiers.map((term) => ({ text: term, reason: "qualifier", qualifiers: [term] }));
+      field.setState({ entries: [...biomarkers.map(createEntry("reopened")), ...context.map(createEntry("reopened_context")), ...qualifierEntries] });
     },
     getState: () => ({ entries, editedItem }),
     /** @param {{entries: Entry[], editedItem?: Item}} state */

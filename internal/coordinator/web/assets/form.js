@@ -36,12 +36,14 @@ export function renderUnmatchedFields({ qualifiers, context, prior_therapies: pr
 export function createProfileForm({ onSubmit, onEdit }) {
   let requestNumber = 0;
   let submission; // identifies the submission that waits for the current definition
-  let reopenedFields = {}; // those of a saved answer or a link that have no input; the preview shows each with a button
+  let ownCancerType; // of a saved answer or a link that matches a broader one
   let isAfterDerived = false; // from the prior therapies of a saved answer, so it ends when they change
   let isErrorDeferred = false; // an incomplete cancer type is no error until the user leaves or commits it
   const cancerType = createField({ label: "Cancer type", hint: "OncoTree name or code. Includes its subtypes." }, createCombobox({
     id: "cancer-type", placeholder: "e.g. lung adenocarcinoma", listOptions: (text) => listTerms("cancer_types", text), onCommit: handleEdit,
   }));
+  const ownTypeList = html.ul({ id: "own-cancer-type", class: "items" });
+  cancerType.element.append(ownTypeList);
   const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
     id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed, the latest last. They are never suggested.", placeholder: "Drug, regimen or class",
@@ -64,7 +66,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview, canceledNotice,
     html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
   cancerType.input.addEventListener("input", () => {
-    reopenedFields.context_cancer_type = undefined;
+    setOwnCancerType(undefined);
     onEdit();
     updatePreview({ isTyping: true });
   });
@@ -90,10 +92,22 @@ export function createProfileForm({ onSubmit, onEdit }) {
     handleEdit();
   }
 
-  /** Returns the Go type form.State. */
+  function setOwnCancerType(code) {
+    ownCancerType = code || undefined;
+    const removeType = () => {
+      setOwnCancerType(undefined);
+      cancerType.input.focus();
+      handleEdit();
+    };
+    setChildren(ownTypeList, ownCancerType && html.li(html.span({ class: "item-text" }, `The patient's own type: ${code}`),
+      createButton("×", removeType, { class: "remove", "aria-label": `Remove ${code}` })));
+  }
+
+  /** Returns the Go type form.State. Each of its values is in an input or in the list below one. */
   function readInput() {
     return {
-      ...reopenedFields, cancer_type: cancerType.input.value.trim(), entries: findings.getState().entries, prior_therapies: priorTherapies.items.map((item) => item.name),
+      context_cancer_type: ownCancerType,
+      cancer_type: cancerType.input.value.trim(), entries: findings.getState().entries, prior_therapies: priorTherapies.items.map((item) => item.name),
       stage: form.elements.stage.value, line: form.elements.line.value, endpoint: form.elements.endpoint.value,
       after: after.input.value.trim(), ecog: form.elements.ecog.value, therapy_level: form.elements.therapy_level.value,
     };
@@ -107,9 +121,9 @@ export function createProfileForm({ onSubmit, onEdit }) {
     canceledNotice.hidden = true;
     cancelSubmission();
     cancerType.input.value = profile.cancer_type ?? "";
-    reopenedFields = { qualifiers: profile.qualifiers, context_cancer_type: profile.context_cancer_type };
+    setOwnCancerType(profile.context_cancer_type);
     findings.input.value = priorTherapies.input.value = "";
-    findings.setFindings(profile.biomarkers, profile.context);
+    findings.setFindings(profile);
     priorTherapies.setItems((profile.prior_therapies ?? []).map((name) => ({ name })));
     // Assigning "" to a RadioNodeList's value has no effect in Chromium.
     for (const radio of form.querySelectorAll("[type=radio]")) radio.checked = radio.value === String(profile[radio.name] ?? "");
@@ -131,7 +145,11 @@ export function createProfileForm({ onSubmit, onEdit }) {
     setProfile(state.profile);
     // A tab can outlast an upgrade. The earlier release stored items, and those that were understood are also in the profile.
     const invalidTexts = new Set(state.findings.items?.filter((item) => item.message || item.isUnparsed).map((item) => (item.source ?? item).text));
-    findings.setState({ entries: [...findings.getState().entries, ...[...invalidTexts].map((text) => ({ text }))], ...state.findings });
+    const profileEntries = findings.getState().entries;
+    // A later one stored entries, and the qualifiers beside them.
+    const entries = state.findings.entries?.concat(profileEntries.filter((entry) => entry.qualifiers))
+      ?? [...profileEntries, ...[...invalidTexts].map((text) => ({ text }))];
+    findings.setState({ ...state.findings, entries });
     [findings.input.value, priorTherapies.input.value] = state.texts;
     isAfterDerived = Boolean(state.isAfterDerived);
   }
@@ -179,19 +197,6 @@ export function createProfileForm({ onSubmit, onEdit }) {
     return priorTherapies;
   }
 
-  /** Returns a button that removes each value of reopenedFields. The qualifiers in the cancer type's text are removed there. */
-  function renderQualifierButtons() {
-    const [qualifiers, ownType] = [reopenedFields.qualifiers ?? [], reopenedFields.context_cancer_type];
-    const renderButton = (text, remainingFields) => createButton(`Remove “${text}”`, () => {
-      Object.assign(reopenedFields, remainingFields);
-      handleEdit();
-    }, { class: "edit" });
-    return [
-      ownType && renderButton(ownType, { context_cancer_type: undefined }),
-      qualifiers.map((qualifier) => renderButton(qualifier, { qualifiers: qualifiers.filter((other) => other !== qualifier) })),
-    ];
-  }
-
   /** Shows the Go type form.View. */
   function showView(view, callParser, { isTyping, isSubmitting }) {
     const { profile, problem } = view;
@@ -200,10 +205,10 @@ export function createProfileForm({ onSubmit, onEdit }) {
     if (profile) {
       showPreview(html.p({ class: "criteria" }, listCriteria(profile, view.cancer_type_name).join(" · ")),
         html.p({ class: "unmatched" }, html.span("Outcome: "), endpointLabels[profile.endpoint ?? "response"]),
-        renderUnmatchedFields(profile), renderQualifierButtons(), view.warnings?.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
+        renderUnmatchedFields(profile), view.warnings?.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
     } else {
       const hint = isEmpty ? "Enter a cancer type or a finding." : isIncomplete ? "Choose a cancer type from the list." : "Correct the marked field.";
-      showPreview(html.p({ class: "hint" }, hint), renderQualifierButtons());
+      showPreview(html.p({ class: "hint" }, hint));
     }
     findings.showView(view, callParser);
     const invalidField = problem && !isEmpty && !isIncomplete ? showProblem(problem) : findings;
@@ -221,7 +226,9 @@ export function createProfileForm({ onSubmit, onEdit }) {
       showView(view, callParser, state);
       return view.profile;
     } catch (error) {
-      return showPreview(createAlert(error.message, " ", createButton("Retry", () => updatePreview())));
+      const children = [error.message, " ", createButton("Retry", () => updatePreview())];
+      // Scrolling would move the field in which the user types.
+      return showPreview(state.isSubmitting ? createAlert(children) : html.div({ class: "notice danger", role: "alert" }, children));
     }
   }
 

@@ -4,6 +4,15 @@ const abbreviations = new Map([
   ...["egfr", "alk", "braf", "mek", "her2", "parp", "kras", "vegf"].map((word) => [word, word.toUpperCase()]), ["pd1", "PD-1"],
 ]);
 
+/** vocabulary.ClinicalGeneNames. A saved answer is shown without the parser's module. */
+const clinicalGeneNames = new Map(Object.entries({
+  CD274: "PD-L1", ERBB2: "HER2", FOLH1: "PSMA", MKI67: "Ki-67", MS4A1: "CD20", TACSTD2: "TROP2", TNFRSF17: "BCMA", TNFRSF8: "CD30",
+}));
+// The name of a fusion keeps its symbols.
+const renamedGenePattern = new RegExp(`(?<!::)\\b(${[...clinicalGeneNames.keys()].join("|")})\\b(?!::)(:(?=\\S))?`, "g");
+
+export const formatGene = (symbol) => clinicalGeneNames.get(symbol) ?? symbol;
+
 const endpointNames = new Map([["no_next_treatment_6m", "no next treatment at 6 months"], ["alive_12m", "survival at 12 months"]]);
 
 /** "egfr_inhibitor" becomes "EGFR inhibitor". */
@@ -18,9 +27,10 @@ export function splitTherapies(text) {
   return items.map((item) => item.trim()).filter(Boolean);
 }
 
-/** Returns text with the API's names of classes and of PD-L1 as display names. An OncoTree code has no lowercase letter. */
+/** Returns text with the API's names of classes and of genes as display names. An OncoTree code has no lowercase letter. */
 export function formatInternalNames(text) {
-  return text.replace(/\b[A-Za-z][a-z\d]*(_[a-z\d]+)+\b/g, (name) => endpointNames.get(name) ?? formatTherapy(name.toLowerCase())).replace(/\bCD274(:|\b)/g, (_, colon) => (colon ? "PD-L1 " : "PD-L1"));
+  return text.replace(/\b[A-Za-z][a-z\d]*(_[a-z\d]+)+\b/g, (name) => endpointNames.get(name) ?? formatTherapy(name.toLowerCase()))
+    .replace(renamedGenePattern, (_, symbol, colon) => formatGene(symbol) + (colon ? " " : ""));
 }
 
 /** Returns text as a sentence, with each of therapyNames and each internal name written as its display name. */
@@ -42,8 +52,7 @@ export function formatWarning({ message, therapy }) {
 }
 
 export function formatBiomarker({ gene, variant }) {
-  const name = gene === "CD274" ? "PD-L1" : gene; // no report names this marker by its gene symbol
-  return variant ? `${name} ${variant}` : name;
+  return variant ? `${formatGene(gene)} ${variant}` : formatGene(gene);
 }
 
 /** Returns the matched criteria of a canonical profile. */

@@ -23,7 +23,7 @@ let boardPosition; // when another view replaced the board
 const views = [
   { name: "board", label: "Board list", role: "clinician", getElement: () => (board ??= createBoard(openDrafts(session))) },
   { name: "recent", label: "Recent", role: "clinician", getElement: createRecentView },
-  { name: "network", label: "Network", getElement: createNetworkView },
+  { name: "network", label: "Network", getElement: () => createNetworkView(session) },
 ];
 
 /** title never names a profile, because the tab's history keeps it after a sign-out. */

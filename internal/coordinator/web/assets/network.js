@@ -2,7 +2,7 @@
 
 import { getStatus } from "./api.js";
 import { renderFigure } from "./coverage.js";
-import { createAlert, createButton, createTable, createTitle, html, setChildren } from "./dom.js";
+import { createButton, createTable, createTitle, html, setChildren } from "./dom.js";
 import { formatAge, formatDate, formatTime, groupBy } from "./format.js";
 
 const refreshIntervalMs = 15_000;
@@ -16,8 +16,11 @@ function renderCount(label, members, isUp) {
   return renderFigure(`${members.length - downCount} of ${members.length}`, label, downCount > 0 ? `${downCount} down` : "none down", downCount > 0);
 }
 
+/** A coordinator of the earlier release reports only the first problem and the first warning. */
+const formatConditions = ({ problem, warning, conditions = [problem, warning] }) => conditions.filter(Boolean).join(", ");
+
 function renderNodes(title, nodes) {
-  const renderNode = ({ name, problem, warning }) => html.li(renderState(!problem && !warning, [name, problem ?? warning].filter(Boolean).join(" ")));
+  const renderNode = (node) => html.li(renderState(!needsAttention(node), `${node.name} ${formatConditions(node)}`));
   return [html.h2(title), html.ul({ class: "nodes" }, nodes.map(renderNode))];
 }
 
@@ -25,8 +28,8 @@ function formatShare(share) {
   return share === undefined ? "–" : `${(100 * share).toFixed(1)}%`;
 }
 
-function needsAttention(site) {
-  return Boolean(site.problem ?? site.warning);
+function needsAttention(node) {
+  return formatConditions(node) !== "";
 }
 
 function formatBackup({ last_backup_at: backedUpAt, release }) {
@@ -42,7 +45,7 @@ function renderSites(caption, sites) {
     ...(hasEscalations ? ["Escalations while absent, last week"] : []),
   ];
   return createTable(caption, headings, sites.map((site) => [
-    site.name, renderState(!needsAttention(site), site.problem ?? site.warning ?? "online"), site.evidence_version,
+    site.name, renderState(!needsAttention(site), formatConditions(site) || "online"), site.evidence_version,
     `${formatDate(site.imported_at)} (${formatAge(site.imported_at, Date.now())})`, site.round_trip_ms ? `${site.round_trip_ms} ms` : "–",
     formatShare(site.heard_last_hour), formatShare(site.heard_last_week),
     site.online ? "now" : site.last_seen_at ? formatTime(site.last_seen_at) : "–", site.budget ?? "–", formatBackup(site), site.release ?? "–",
@@ -52,8 +55,10 @@ function renderSites(caption, sites) {
 
 function renderRegion([region, sites], isOpen) {
   const onlineCount = sites.filter((site) => site.online).length;
+  const attentionCount = sites.filter(needsAttention).length;
+  const attention = attentionCount > 0 ? `, ${attentionCount} ${attentionCount === 1 ? "needs" : "need"} attention` : "";
   return html.details({ class: "region", "data-region": region, open: isOpen },
-    html.summary(html.strong(region), renderState(onlineCount === sites.length, `${onlineCount} of ${sites.length} online`)),
+    html.summary(html.strong(region), renderState(attentionCount === 0, `${onlineCount} of ${sites.length} online${attention}`)),
     renderSites(`Sites of ${region}`, sites));
 }
 
@@ -67,7 +72,8 @@ function renderStatus(status, isOpenByRegion) {
   const regions = groupBy(sites, (site) => site.region).sort(([a], [b]) => a.localeCompare(b));
   const isReachable = (node) => node.reachable && !node.unresponsive;
   return [
-    html.p({ class: "hint" }, `As seen by this coordinator on ${formatTime(Date.now())}.`),
+    status.problem && html.p({ class: "notice danger" }, status.problem),
+    html.p({ class: "hint" }, `As seen by this coordinator on ${formatTime(status.receivedAt)}.`),
     html.dl({ class: "figures" }, renderCount("Sites online", sites, (site) => site.online),
       renderCount("Coordinators reachable", coordinators, isReachable), renderCount("Store nodes reachable", stores, isReachable)),
     renderNodes("Store nodes", stores), renderNodes("Coordinators", coordinators),
@@ -77,7 +83,11 @@ function renderStatus(status, isOpenByRegion) {
   ];
 }
 
-export function createNetworkView() {
+/** The latest status of each session. A failed request leaves it in view, also on a later visit. */
+const statusBySession = new WeakMap();
+
+export function createNetworkView(session) {
+  const errorArea = html.div({ id: "network-error", role: "alert" });
   const content = html.div({ id: "network" }, html.p({ class: "hint", role: "status" }, "Loading…"));
   const listControls = () => [...content.querySelectorAll("summary, .table-scroller")];
   const getControlName = (control) => control.ariaLabel ?? control.parentElement.dataset.region;
@@ -93,11 +103,26 @@ export function createNetworkView() {
     }
   }
 
-  const refreshStatus = () => getStatus().then(showStatus, (error) => setChildren(content, createAlert(error.message)));
+  async function refreshStatus() {
+    let failure;
+    try {
+      statusBySession.set(session, { ...await getStatus(), receivedAt: Date.now() });
+    } catch (error) {
+      failure = error;
+    }
+    const status = statusBySession.get(session);
+    setChildren(errorArea, failure && html.div({ class: "notice danger" },
+      html.p(failure.message), failure.technicalDetail && html.p("Cause: ", failure.technicalDetail),
+      status && html.p(html.strong(`Below is the last known state, of ${formatTime(status.receivedAt)}.`))));
+    content.classList.toggle("outdated", Boolean(failure));
+    if (status) showStatus(status);
+    else content.replaceChildren();
+  }
+
   refreshStatus();
   const timer = setInterval(() => {
     if (!content.isConnected) clearInterval(timer);
     else if (!document.hidden) refreshStatus();
   }, refreshIntervalMs);
-  return html.section({ class: "card network" }, html.header(createTitle("Network status"), createButton("Refresh", refreshStatus)), content);
+  return html.section({ class: "card network" }, html.header(createTitle("Network status"), createButton("Refresh", refreshStatus)), errorArea, content);
 }

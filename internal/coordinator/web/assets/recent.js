@@ -8,6 +8,7 @@ import { renderUnmatchedFields } from "./form.js";
 import { formatInternalNames, formatTherapiesIn, formatTime, listCriteria } from "./format.js";
 
 const minSearchedIdLength = 6;
+const maxPhraseWordCount = 4;
 
 function renderRow(answer) {
   return html.tr(
@@ -17,37 +18,54 @@ function renderRow(answer) {
     html.td({ class: "hint" }, formatTime(answer.created_at)));
 }
 
-const listWords = (text) => text.toLowerCase().match(/[\p{L}\d]+/gu) ?? [];
+/** A hyphen joins its parts, so that "PD-L1" equals "PDL1" and a date is one word. */
+const listSearchWords = (text) => text.toLowerCase().replaceAll("-", "").match(/[\p{L}\d]+/gu) ?? [];
 
-/** Reports whether each word of text starts a word of row, or text starts queryId. The sentences that every follow-up has are not searched. */
-function matchesSearch(queryId, row, text) {
-  const parts = row.querySelectorAll("th > a, .unmatched, .headline, .hint, .follow-up strong, .follow-up.changed a, .follow-up.unchanged a");
-  const rowWords = [...parts].flatMap((part) => listWords(part.textContent));
-  return (text.length >= minSearchedIdLength && queryId.startsWith(text)) || listWords(text).every((word) => rowWords.some((rowWord) => rowWord.startsWith(word)));
+/** Returns each word of the row with the next ones appended. The sentences that every follow-up has are not searched. */
+function listPhrases(answer, element) {
+  const parts = element.querySelectorAll("th > a, .unmatched, .headline, .hint, .follow-up strong, .follow-up.changed a, .follow-up.unchanged a");
+  const { biomarkers = [], context = [] } = answer.profile;
+  const texts = [...parts].map((part) => part.textContent)
+    .concat([...biomarkers, ...context].map(({ gene }) => gene), new Date(answer.created_at).toLocaleDateString("sv"));
+  return texts.flatMap((text) => (text.toLowerCase().match(/[\p{L}\d]+/gu) ?? [])
+    .map((_, index, words) => words.slice(index, index + maxPhraseWordCount).join("")));
+}
+
+/** Reports whether each word of text starts a phrase of the row, or text is a link to queryId or its start. */
+function matchesSearch(queryId, { phrases }, text) {
+  const linkedId = new URLSearchParams(text.split("#")[1]).get("query");
+  if (linkedId) return linkedId === queryId || linkedId.startsWith(`${queryId}:`);
+  return (text.length >= minSearchedIdLength && queryId.startsWith(text))
+    || listSearchWords(text).every((word) => phrases.some((phrase) => phrase.startsWith(word)));
 }
 
 export function createRecentView() {
   const content = html.div({ id: "recent" });
   const search = html.input({ id: "recent-search", type: "text", autocomplete: "off", spellcheck: "false", oninput: showRows });
-  /** @type {Map<string, HTMLElement>} By query id, because a new answer shifts the pages. */
+  /** @type {Map<string, {element: HTMLElement, phrases: string[]}>} By query id, because a new answer shifts the pages. */
   const rows = new Map();
   /** @type {{next_offset?: number, is_truncated?: boolean}} */
   let lastPage = {};
   let isLoading = false;
-  let errorMessage;
+  /** @type {{alert: HTMLElement, isAbove: boolean} | undefined} The alert is beside the control that has started the request. */
+  let failure;
 
   /** @param {number} offset */
   async function loadPage(offset) {
     if (isLoading) return;
-    [isLoading, errorMessage] = [true, undefined];
+    isLoading = true;
+    failure = undefined;
     showRows();
     try {
       const page = await listRecentAnswers(offset);
       if (offset === 0) rows.clear();
-      for (const answer of page.answers) rows.set(answer.query_id, renderRow(answer));
+      for (const answer of page.answers) {
+        const element = renderRow(answer);
+        rows.set(answer.query_id, { element, phrases: listPhrases(answer, element) });
+      }
       lastPage = page;
     } catch (error) {
-      errorMessage = error.message;
+      failure = { alert: createAlert(error.message), isAbove: offset === 0 || search.value.trim() !== "" };
     }
     isLoading = false;
     showRows();
@@ -57,17 +75,18 @@ export function createRecentView() {
   function showRows() {
     const text = search.value.trim();
     const canLoadMore = !isLoading && lastPage.next_offset !== undefined;
-    if (text && canLoadMore && !errorMessage) return loadPage(lastPage.next_offset);
-    const matches = [...rows].filter(([queryId, row]) => matchesSearch(queryId, row, text)).map(([, row]) => row);
+    if (text && canLoadMore && !failure) return loadPage(lastPage.next_offset);
+    const matches = [...rows].filter(([queryId, row]) => matchesSearch(queryId, row, text)).map(([, row]) => row.element);
     const headings = ["Profile", "Answer, without broadening", "Saved"].map((heading) => html.th({ scope: "col" }, heading));
     const emptyNotice = rows.size > 0 ? html.p("No answer matches.") : html.p("You have no answers yet. ", html.a({ href: "#" }, "Ask about a patient."));
-    return setChildren(content, matches.length > 0 ? html.table({ class: "stacked" }, html.thead(html.tr(headings)), html.tbody(matches)) : !isLoading && !errorMessage && emptyNotice,
-      isLoading && html.p({ class: "hint", role: "status" }, "Loading…"), errorMessage && createAlert(errorMessage),
+    return setChildren(content, failure?.isAbove && failure.alert,
+      matches.length > 0 ? html.table({ class: "stacked" }, html.thead(html.tr(headings)), html.tbody(matches)) : !isLoading && !failure && emptyNotice,
+      isLoading && html.p({ class: "hint", role: "status" }, "Loading…"), failure?.isAbove === false && failure.alert,
       canLoadMore && createButton("Show earlier answers", () => loadPage(lastPage.next_offset), { id: "recent-more" }),
       lastPage.is_truncated && html.p({ class: "hint" }, `Only your latest ${rows.size} answers are listed. An earlier one still opens by its link or query id.`));
   }
 
   loadPage(0);
   return html.section({ class: "card recent" }, html.header(createTitle("My recent answers"), createButton("Refresh", () => loadPage(0))),
-    html.div({ class: "field" }, html.label({ for: search.id }, "Search by cancer type, finding, therapy, date or query id"), search), content);
+    html.div({ class: "field" }, html.label({ for: search.id }, "Search by cancer type, finding, therapy, date, link or query id"), search), content);
 }

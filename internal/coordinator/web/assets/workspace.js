@@ -57,6 +57,7 @@ export function createWorkspace(session, drafts) {
   const consultations = openConsultations(drafts);
   const result = html.div({ id: "result" });
   const staleNotice = html.p({ id: "stale-notice", class: "notice screen-only", hidden: true }, "The form has changed. The answer below is for the earlier profile.");
+  const linkNotice = html.div({ id: "link-notice", class: "screen-only" }); // above the form, which a phone shows first
   const form = isClinician ? createProfileForm({ onSubmit: submitForm, onEdit: handleFormEdit }) : undefined;
   const unsentList = form && createUnsentList(drafts, restoreForm);
   let shownQueryId = null;
@@ -102,6 +103,7 @@ export function createWorkspace(session, drafts) {
   /** Returns a function that reports whether this view is still shown. */
   function startView(content) {
     const number = ++viewNumber;
+    linkNotice.replaceChildren();
     showResult(null, content);
     return () => number === viewNumber;
   }
@@ -123,7 +125,8 @@ export function createWorkspace(session, drafts) {
   }
 
   function showConsultation(consultation, parts) {
-    const patient = drafts.load("board")?.patients.find(({ queryId }) => queryId === getExactId(consultation.summary.query_id));
+    const patient = drafts.load("board")?.patients
+      .find(({ queryId, earlierQueryId }) => [queryId, earlierQueryId].includes(getExactId(consultation.summary.query_id)));
     showResult(consultation.exact.answer.query_id, patient && html.p({ class: "notice patient-label" }, "Board list: ", html.bdi(patient.label)),
       renderConsultation(consultation, { ...parts, renderAudit: !isClinician && renderAudit }));
   }
@@ -224,17 +227,16 @@ export function createWorkspace(session, drafts) {
     const { profile, messages } = await normalizeChoices(linkedProfile).catch((error) => ({ profile: linkedProfile, messages: [error.message] }));
     if (!isShown()) return;
     if (isFormEdited) {
-      result.prepend(createAlert("The link's profile was not loaded, because you had begun to fill the form."));
+      linkNotice.append(createAlert("The link's profile was not loaded, because you had begun to fill the form."));
       return;
     }
     replaceForm(profile);
     if (unreadParameters.length > 0) messages.push(`these parameters are unknown or repeated, and were not read: ${unreadParameters.join(", ")}`);
-    result.prepend(messages.length > 0
-      ? createAlert(`The link's profile is incomplete, so check every field. Cause: ${messages.join("; ")}`)
-      : html.p({ class: "notice", role: "status" }, "The form was filled from a link. Review it before you ask the network."));
+    if (messages.length > 0) linkNotice.append(createAlert(`The link's profile is incomplete, so check every field. Cause: ${messages.join("; ")}`));
+    else result.prepend(html.p({ class: "notice", role: "status" }, "The form was filled from a link. Review it before you ask the network."));
   }
 
-  const element = html.div({ class: isClinician ? "workspace" : "workspace single" }, unsentList?.element, form?.element, html.div({ class: "result-column" }, staleNotice, result));
+  const element = html.div({ class: isClinician ? "workspace" : "workspace single" }, linkNotice, unsentList?.element, form?.element, html.div({ class: "result-column" }, staleNotice, result));
   const draft = drafts.load("form");
   if (form && draft) {
     form.setState(draft.state);

@@ -19,7 +19,7 @@ const therapyPath = "prior_therapies[%d]"
 
 // State is the content of the form.
 type State struct {
-	// Profile holds the fields other than the findings and the line, as they were entered.
+	// Profile holds the fields other than the findings, the qualifiers and the line, as they were entered.
 	profile.Profile
 	Line    string  `json:"line"`
 	Entries []Entry `json:"entries"`
@@ -77,8 +77,13 @@ func Parse(parser *input.Parser, state State) View {
 	tumor.Context = slices.DeleteFunc(specific, func(finding profile.Biomarker) bool { return slices.Contains(tumor.Biomarkers, finding) })
 	tumor.PriorTherapies = slices.DeleteFunc(slices.Clone(state.PriorTherapies), func(text string) bool { return input.SplitTherapies(text) == nil })
 	priorTherapies := tumor.PriorTherapies
-	for _, item := range f.items {
-		tumor.Qualifiers = append(tumor.Qualifiers, f.listQualifiers(item)...)
+	tumor.Qualifiers = nil // only an item, which the user sees and can remove, adds one
+	for index, item := range f.items {
+		terms := f.listQualifiers(item)
+		tumor.Qualifiers = append(tumor.Qualifiers, terms...)
+		if !slices.Contains([]notation.NonAlterationReason{reasonQualifier, reasonCondition, reasonECOG}, item.Reason) {
+			view.Items[index].Qualifiers = terms
+		}
 	}
 	line, err := notation.NormalizeLine(state.Line)
 	for _, item := range f.items {

@@ -21,6 +21,9 @@ const reasonECOG notation.NonAlterationReason = "performance status"
 // reasonCondition marks an item that gives only a qualifier.
 const reasonCondition notation.NonAlterationReason = "condition"
 
+// reasonQualifier marks an entry that is one qualifier of a saved answer or a link.
+const reasonQualifier notation.NonAlterationReason = "qualifier"
+
 // Item is a finding, a non-alteration with its Reason, or a text with its Problem.
 type Item struct {
 	// ID stays the same while other items change.
@@ -31,6 +34,8 @@ type Item struct {
 	Reason    notation.NonAlterationReason `json:"reason,omitempty"`
 	// Problem has corrected forms of Text as its suggestions.
 	Problem *input.Problem `json:"problem,omitempty"`
+	// Qualifiers holds the terms that the item adds to the profile, unless they are all that it states.
+	Qualifiers []string `json:"qualifiers,omitempty"`
 
 	// key is equal for equal items. The ID of a repeated text also has its ordinal.
 	key        string
