@@ -35,7 +35,7 @@ func (s *Source) proposeRoles(columns []Column) {
 			continue
 		}
 		if choices := s.listPossibleRoles(column, columns); len(choices) > 0 || s.canDescribeProfile(column) {
-			columns[index].Choices = append(choices, Ignore)
+			columns[index].Choices = slices.Concat(choices, []Role{Ignore})
 		} else {
 			columns[index].Role = Ignore
 		}
