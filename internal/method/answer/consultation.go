@@ -117,8 +117,11 @@ func newGuidance(inputs *Inputs, assessments []eligibility.Assessment) document.
 			}),
 		},
 	}
+	borrowed := assessBorrowed(inputs)
 	for index := range assessments {
 		therapy := newRecordedTherapy(&assessments[index], names[index], names)
+		therapy.IsTargetShared = borrowed != nil && assessments[index].Standing == eligibility.StandingTargeted &&
+			borrowed[index].Standing == eligibility.StandingTargeted
 		if matched.IsRegimenLevel() {
 			therapy.Drugs = inputs.Therapies[index].ListDrugNames()
 			guidance.Drugs = append(guidance.Drugs, append([]string{}, therapy.Drugs...))
@@ -126,6 +129,22 @@ func newGuidance(inputs *Inputs, assessments []eligibility.Assessment) document.
 		guidance.Decision.Therapies = append(guidance.Decision.Therapies, therapy)
 	}
 	return guidance
+}
+
+// assessBorrowed returns the assessments for the first borrowed stratum, or nil unless that matches a finding.
+func assessBorrowed(inputs *Inputs) []eligibility.Assessment {
+	for _, stratum := range inputs.Strata {
+		if stratum.Role == profile.RoleBorrowed && len(stratum.Profile.Biomarkers) > 0 {
+			return eligibility.AssessTherapies(stratum.Profile, inputs.Therapies)
+		}
+	}
+	return nil
+}
+
+// NewDecisionInputs returns what package decision reads of a consultation, without the sites' results.
+func NewDecisionInputs(inputs *Inputs) *decision.Inputs {
+	guidance := newGuidance(inputs, eligibility.AssessTherapies(inputs.Strata[0].Profile, inputs.Therapies))
+	return &guidance.Decision
 }
 
 func newRecordedTherapy(a *eligibility.Assessment, name string, names []string) decision.Therapy {

@@ -12,18 +12,25 @@ const (
 
 // lack is some unsent evidence of one group of strata, relative to what was heard.
 type lack struct {
+	holderCount int
 	// bound is in patients, and ratio is its quotient with the heard ones.
 	bound, ratio float64
 	// concentration is 1 if one site holds it all, and 1/n for n equal sites.
 	concentration float64
+	// noiseVariance is what its sites add to a count of courses, if they have as much noise as any heard one.
+	noiseVariance float64
 }
 
-func newLack(g *group, action recovery) lack {
+func newLack(g *group, action recovery, maxNoiseVariance int32) lack {
 	bound := float64(g.unsent[action].bound)
 	if bound == 0 {
 		return lack{}
 	}
-	return lack{bound, bound / float64(max(g.sentCount, 1)), g.unsent[action].squareSum / float64(bound*bound)}
+	return lack{
+		holderCount: g.unsent[action].holderCount, bound: bound, ratio: bound / float64(max(g.sentCount, 1)),
+		concentration: g.unsent[action].squareSum / float64(bound*bound),
+		noiseVariance: float64(2 * g.unsent[action].holderCount * int(maxNoiseVariance)),
+	}
 }
 
 // computeDeviation returns the standard deviation of what the unsent evidence adds to a heard count. The last term
@@ -34,7 +41,7 @@ func (l *lack) computeDeviation(count float64) float64 {
 	}
 	expected := float64(count * l.ratio)
 	clustering := 1 + float64(practiceVariance*expected*l.concentration)
-	return math.Sqrt(float64(expected*clustering) + 1.0/(missingZ*missingZ))
+	return math.Sqrt(float64(expected*clustering) + l.noiseVariance + 1.0/(missingZ*missingZ))
 }
 
 // completePrecision returns the precision of a cell with the unsent evidence.
@@ -42,7 +49,7 @@ func (l *lack) completePrecision(precision float64) float64 {
 	if l.bound == 0 || precision == 0 {
 		return precision
 	}
-	return precision + float64(precision*l.ratio) + 1.0/(missingZ*missingZ)
+	return precision + float64(precision*l.ratio) + float64(l.noiseVariance/4) + 1.0/(missingZ*missingZ)
 }
 
 // absence is the unsent evidence that one action could bring.
@@ -61,12 +68,21 @@ type shift struct {
 
 func (s *shift) negate() *shift { return &shift{s.absence, -s.z} }
 
-// raise returns count for a rule that needs at least so many courses. Unsent evidence cannot lower a count.
+// raise returns count for a rule that needs at least so many courses. Only noise can lower a count.
 func (s *shift) raise(count float64, l *lack) float64 {
+	noiseShift := float64(s.z * math.Sqrt(l.noiseVariance))
+	if s.z <= 0 {
+		return count + noiseShift
+	}
+	return count + min(float64(count*l.ratio)+float64(s.z*l.computeDeviation(count)), l.bound+noiseShift)
+}
+
+// raiseSites is raise for a number of sites.
+func (s *shift) raiseSites(count int, l *lack) int {
 	if s.z <= 0 {
 		return count
 	}
-	return count + min(float64(count*l.ratio)+float64(s.z*l.computeDeviation(count)), l.bound)
+	return count + l.holderCount
 }
 
 // getWiderLack returns the lack that can move a count of either group the most.
@@ -91,9 +107,9 @@ func (s *shift) exceeds(count, total int64, limit float64) bool {
 // couldChange reports whether the unsent evidence of action, moved by z standard deviations, changes the status,
 // or gives a leader outside the leading set.
 func (a *analysis) couldChange(action recovery, z float64) bool {
-	s := &shift{absence: absence{finding: newLack(&a.tally.finding, action)}, z: z}
+	s := &shift{absence: absence{finding: newLack(&a.tally.finding, action, a.pool.maxNoiseVariance)}, z: z}
 	if a.pool.hasBorrowed {
-		s.borrowed = newLack(&a.tally.borrowed, action)
+		s.borrowed = newLack(&a.tally.borrowed, action, a.pool.maxNoiseVariance)
 	}
 	if s.finding.bound+s.borrowed.bound == 0 {
 		return false

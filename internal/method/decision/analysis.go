@@ -36,7 +36,7 @@ func newAnalysis(inputs *Inputs, t *tally, p *pool) *analysis {
 	a := &analysis{inputs: inputs, tally: t, pool: p, rules: newRules(inputs, p, &shift{}), top: -1, betterRival: -1}
 	a.setWeights()
 	a.isSparse = sum(a.findingCourses) < sparseCourses
-	a.model = newModel(inputs, p, a.rules.targeted, a.isSparse)
+	a.model = newModel(inputs, p, a.rules.specific, a.isSparse)
 	a.heard = a.newJudge(&shift{})
 	a.unmetRequirement = a.findUnmetRequirement(a.heard.candidates)
 	a.chooseMembers()
@@ -47,7 +47,7 @@ func newAnalysis(inputs *Inputs, t *tally, p *pool) *analysis {
 // getSupportCounts returns the counts that show therapy to be in use: those of the patient's line,
 // or of all lines if it is given for the findings.
 func (a *analysis) getSupportCounts(therapy int) *therapyCounts {
-	if a.rules.targeted.contains(therapy) {
+	if a.rules.specific.contains(therapy) {
 		return &a.pool.finding[therapy]
 	}
 	return &a.pool.line[therapy]
@@ -140,12 +140,26 @@ func (a *analysis) chooseMembers() {
 	companions := a.getShownCompanions(leader)
 	var tied therapySet
 	for therapy := range (a.rules.rankable &^ a.rules.getBlocked() &^ companions &^ (1 << leader)).all() {
-		isUsed := a.support[therapy] >= minMemberCourses && a.getSupportCounts(therapy).hasFigures()
-		if a.heard.candidates.contains(therapy) || isUsed {
-			tied.addIf(therapy, !a.beats(leader, therapy, a.isByFindings, &shift{}))
-		}
+		tied.addIf(therapy, a.canJoin(therapy, leader) && !a.beats(leader, therapy, a.isByFindings, &shift{}))
 	}
 	a.members = slices.Concat([]int{leader}, slices.Collect(companions.all()), a.sortByEffect(tied))
+}
+
+// canJoin reports whether therapy belongs to the set of leader unless that beats it. The evidence can seldom
+// beat an uncommon therapy, so such a one must itself look better than the usual alternatives.
+func (a *analysis) canJoin(therapy, leader int) bool {
+	if !a.getSupportCounts(therapy).hasFigures() {
+		return false
+	} else if a.findCommon(a.rules.rankable, &shift{}).contains(therapy) {
+		return true
+	}
+	isUsed := a.support[therapy] >= minMemberCourses && !a.rules.specific.contains(leader)
+	terms := a.listTerms(therapy, a.usage)
+	if !isUsed && !a.rules.specific.contains(therapy) || terms == nil {
+		return false
+	}
+	difference, _ := a.heard.compare(terms, false)
+	return difference <= 0
 }
 
 // isRegimenBlocked reports whether therapy, or one that it is given with, cannot be suggested.
@@ -169,21 +183,33 @@ func (a *analysis) sortByEffect(therapies therapySet) []int {
 	})
 }
 
-// chooseOptions lists the leading set, the targeted candidates, the therapies that stand out although they cannot lead,
-// and the other candidates.
+// chooseOptions lists the leading set, the targeted candidates, the uncommon therapies that stand out, and the other
+// candidates. Among those, the patients with the findings overrule the others wherever they show a difference.
 func (a *analysis) chooseOptions() {
 	available := a.rules.rankable &^ a.rules.objected &^ newTherapySet(a.members)
-	candidates := a.heard.candidates & available
-	var outstanding therapySet
-	for therapy := range (available &^ a.rules.targeted).all() {
-		if candidates.contains(therapy) {
-			outstanding.addIf(therapy, a.heard.testFindings(therapy) > 0)
-		} else if a.support[therapy] >= ampleCourses && a.getSupportCounts(therapy).hasFigures() {
+	// A therapy that this patient cannot have does not make the others uncommon.
+	candidates := (a.heard.candidates | a.findCommon(a.rules.rankable&^a.rules.objected, &shift{})) & available
+	var outstanding, ahead, behind therapySet
+	for therapy := range (available &^ a.rules.targeted &^ candidates).all() {
+		if a.support[therapy] >= ampleCourses && a.getSupportCounts(therapy).hasFigures() {
 			outstanding.addIf(therapy, a.heard.testPooled(therapy, a.heard.usualZ, clearHazardRatio) > 0)
 		}
 	}
-	a.options = slices.Concat(a.members, a.sortByEffect(candidates&a.rules.targeted), a.sortByEffect(outstanding),
-		a.sortByEffect(candidates&^a.rules.targeted&^outstanding))
+	usual := candidates &^ a.rules.targeted
+	for therapy := range usual.all() {
+		if terms := a.listTerms(therapy, a.findingWeights); terms != nil && a.findingCourses[therapy] >= minRowCourses {
+			difference, deviation := a.heard.compare(terms, true)
+			ahead.addIf(therapy, -difference >= float64(tieZ*deviation))
+			behind.addIf(therapy, difference >= float64(tieZ*deviation))
+		}
+	}
+	a.options = slices.Clone(a.members)
+	for _, tier := range [...]therapySet{
+		candidates & a.rules.specific, candidates &^ usual &^ a.rules.specific,
+		outstanding, ahead, usual &^ ahead &^ behind, behind,
+	} {
+		a.options = append(a.options, a.sortByEffect(tier)...)
+	}
 }
 
 // compareLeader returns the leader's log hazard ratio against its comparator, and its z.

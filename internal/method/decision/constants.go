@@ -56,6 +56,8 @@ const (
 	minReachRatio = 0.2
 	minLineReach  = 0.9
 	minStageReach = 0.75
+	// A therapy with at most rareShare of a packet's courses is too rare for its confinement to lower its overlap.
+	rareShare = 1.0 / 32
 
 	// maxObjectedShare is the largest share of a therapy's courses that can be of barred regimens without an objection.
 	maxObjectedShare = 0.1
@@ -103,7 +105,7 @@ var getMethodJSON = sync.OnceValue(func() []byte {
 		{"max_hazard_ratio", maxHazardRatio}, {"clear_hazard_ratio", clearHazardRatio}, {"ample_courses", ampleCourses},
 		{"ample_sites", ampleSites}, {"tie_z", tieZ}, {"min_member_courses", minMemberCourses},
 		{"min_reach_ratio", minReachRatio}, {"min_line_reach", minLineReach}, {"min_stage_reach", minStageReach},
-		{"max_objected_share", maxObjectedShare}, {"min_altered_share", minAlteredShare},
+		{"rare_share", rareShare}, {"max_objected_share", maxObjectedShare}, {"min_altered_share", minAlteredShare},
 		{"min_altered_agreement", minAlteredAgreement}, {"min_rival_share", minRivalShare}, {"missing_z", missingZ},
 		{"practice_variance", practiceVariance}, {"rare_site_count", rareSiteCount}, {"offset_z", offsetZ},
 		{"max_offset_courses", maxOffsetCourses}, {"curve_offset_ratio", curveOffsetRatio},

@@ -42,6 +42,8 @@ type Therapy struct {
 	Drugs []string `json:"drugs,omitempty"`
 	// Standing is the value of an eligibility.Standing.
 	Standing string `json:"standing"`
+	// IsTargetShared reports that the therapy is targeted for a finding that the borrowed strata match too, such as a receptor.
+	IsTargetShared bool `json:"target_shared,omitempty"`
 	// Note and Caution hold sentences for the row.
 	Note    string `json:"note,omitempty"`
 	Caution string `json:"caution,omitempty"`
@@ -80,7 +82,8 @@ const (
 
 // canBorrow reports whether the therapy's results in patients without the finding say anything about those with it.
 func (t *Therapy) canBorrow() bool {
-	return t.Standing == standingEligible || t.Standing == standingFailed || t.Standing == standingUnlisted
+	return t.Standing == standingEligible || t.Standing == standingFailed || t.Standing == standingUnlisted ||
+		t.Standing == standingTargeted && t.IsTargetShared
 }
 
 // Validate returns an error unless inputs has the shape that Decide assumes. Call it on inputs from a document.

@@ -34,42 +34,54 @@ func (a *analysis) newJudge(s *shift) *judge {
 	if a.isSparse {
 		errorRate = sparseAlpha
 	}
-	j.targetedZ = hazard.ComputeCriticalZ(errorRate / float64(max((rivals&a.rules.targeted).count(), 1)))
+	j.targetedZ = hazard.ComputeCriticalZ(errorRate / float64(max((rivals&a.rules.specific).count(), 1)))
 	j.findingZ = hazard.ComputeCriticalZ(errorRate / float64(max(tested.count(), 1)))
 	j.usualZ = hazard.ComputeCriticalZ(alpha)
 	return j
 }
 
-// findCandidates returns the rankable therapies with figures that are targeted, common, or the most used.
-func (a *analysis) findCandidates(s *shift) (candidates therapySet) {
-	var supported therapySet
-	highestUsage := 0.0
-	for therapy := range a.rules.rankable.all() {
-		counts, l := a.getSupportCounts(therapy), s.getWiderLack()
-		if s.raise(counts.countSureCourses(), l) >= minRowCourses && s.raise(float64(counts.siteCount), l) >= minRowSites {
-			supported.addIf(therapy, true)
-		}
-		if counts.hasFigures() {
-			highestUsage = max(highestUsage, a.usage[therapy])
-		}
-	}
-	minUsage := min(float64(minUsageShare*sum(a.usage)), highestUsage)
-	for therapy := range supported.all() {
-		usage := a.usage[therapy] + float64(s.z*s.getWiderLack().computeDeviation(a.usage[therapy]))
-		candidates.addIf(therapy, a.rules.targeted.contains(therapy) || usage >= minUsage)
+// findCandidates returns the therapies with figures that are specific, common, or common among the targeted ones.
+func (a *analysis) findCandidates(s *shift) therapySet {
+	candidates := a.findCommon(a.rules.rankable, s) | a.findCommon(a.rules.rankable&a.rules.targeted, s)
+	for therapy := range (a.rules.rankable & a.rules.specific).all() {
+		candidates.addIf(therapy, a.isSupported(therapy, s))
 	}
 	return candidates
 }
 
+// isSupported reports whether therapy has the courses and sites for figures.
+func (a *analysis) isSupported(therapy int, s *shift) bool {
+	counts := a.getSupportCounts(therapy)
+	l := s.getWiderLack()
+	return s.raise(counts.countSureCourses(), l) >= minRowCourses && s.raiseSites(counts.siteCount, l) >= minRowSites
+}
+
+// findCommon returns those of therapies with figures that have minUsageShare of their usage, or else the most used one.
+func (a *analysis) findCommon(therapies therapySet, s *shift) (common therapySet) {
+	var totalUsage, highestUsage float64
+	for therapy := range therapies.all() {
+		totalUsage += a.usage[therapy]
+		if a.getSupportCounts(therapy).hasFigures() {
+			highestUsage = max(highestUsage, a.usage[therapy])
+		}
+	}
+	minUsage := min(float64(minUsageShare*totalUsage), highestUsage)
+	for therapy := range therapies.all() {
+		usage := a.usage[therapy] + float64(s.z*s.getWiderLack().computeDeviation(a.usage[therapy]))
+		common.addIf(therapy, usage >= minUsage && a.isSupported(therapy, s))
+	}
+	return common
+}
+
 // computeScore returns a positive value if therapy qualifies as the leader. The highest one leads.
 func (j *judge) computeScore(therapy int) float64 {
-	hasSites := j.shift.raise(float64(j.tally.finding.siteCount), &j.shift.finding) >= minContributingSites
+	hasSites := j.shift.raiseSites(j.tally.finding.siteCount, &j.shift.finding) >= minContributingSites
 	switch {
 	case !hasSites || !j.candidates.contains(therapy):
 		return math.Inf(-1)
-	case j.rules.targeted.contains(therapy):
+	case j.rules.specific.contains(therapy):
 		return j.testPooled(therapy, j.targetedZ, maxHazardRatio)
-	case j.rules.targeted != 0 || !j.inputs.HasCancerType || !j.reachesPatient(therapy):
+	case j.rules.targeted != 0 && !j.rules.targeted.contains(therapy), !j.inputs.HasCancerType, !j.pool.reachesPatient(therapy, j.shift):
 		return math.Inf(-1)
 	}
 	if margin := j.testFindings(therapy); margin > 0 {
@@ -85,12 +97,6 @@ func (j *judge) computeScore(therapy int) float64 {
 		}
 	}
 	return j.testPooled(therapy, j.usualZ, maxHazardRatio)
-}
-
-// reachesPatient reports whether therapy is given in nearly all lines and stages that the profile leaves open.
-func (j *judge) reachesPatient(therapy int) bool {
-	lineReach, stageReach := j.pool.computeReach(therapy, j.shift)
-	return lineReach >= minLineReach && stageReach >= minStageReach
 }
 
 // testFindings returns the margin of therapy among the patients with the findings alone, or −Inf.

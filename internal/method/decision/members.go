@@ -52,9 +52,10 @@ const (
 	WarningDimensionNotRecorded   = "dimension_not_recorded"
 	WarningTherapyNeedsPatients   = "therapy_needs_more_patients"
 	WarningFindingNeeded          = "finding_needed"
-	WarningSharedPatients         = "shared_patients"
 	WarningSingleSiteTherapy      = "single_site_therapy"
 	WarningUnboundedSite          = "unbounded_site"
+	// WarningCaution repeats the Therapy.Caution of an option.
+	WarningCaution = "caution"
 	// WarningBorrowedOmitted reports that the borrowed strata are below the required coverage, and were not used.
 	WarningBorrowedOmitted = "borrowed_stratum_omitted"
 	// WarningLifeTablesMissing reports sites that sent only the binary outcome.

@@ -19,10 +19,10 @@ type model struct {
 
 // newModel estimates the cells of p. If isSparse, the strata with the findings are summed into one,
 // because each is too small to have a level of its own.
-func newModel(inputs *Inputs, p *pool, targeted therapySet, isSparse bool) *model {
+func newModel(inputs *Inputs, p *pool, specific therapySet, isSparse bool) *model {
 	m := &model{wideVariances: slices.Repeat([]float64{wideEffectSD * wideEffectSD}, len(inputs.Therapies))}
 	m.priorVariances = slices.Repeat([]float64{effectSD * effectSD}, len(inputs.Therapies))
-	for therapy := range targeted.all() {
+	for therapy := range specific.all() {
 		m.priorVariances[therapy] = wideEffectSD * wideEffectSD
 	}
 	add := func(totals hazard.Totals, interactionVariance, targetWeight float64) {

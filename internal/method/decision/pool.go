@@ -1,8 +1,6 @@
 package decision
 
 import (
-	"math"
-
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/hazard"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -16,12 +14,13 @@ type pool struct {
 	// siteCount counts the sites with a packet in any of the strata, and binarySiteCount those with one without a life table.
 	siteCount, binarySiteCount int
 	borrowable                 therapySet
+	maxNoiseVariance           int32
 	// hasBorrowed reports that a borrowed stratum is pooled.
 	hasBorrowed bool
 	// isMixed reports that the packets mix stages or cancer types, so that only their comparisons within those count.
 	isMixed bool
-	// evenCourses and groupedCourses measure, in 1/1024, how a therapy's courses spread over such hidden strata.
-	evenCourses, groupedCourses []int64
+	// spreads says how each therapy's courses spread over those hidden strata.
+	spreads []spread
 	// patientCount sums the packets with the findings. The other two sum those with a bit in Excluded and MostlyAltered.
 	patientCount                                 int64
 	excludingPatientCounts, alteredPatientCounts []int64
@@ -40,8 +39,8 @@ func newPool(inputs *Inputs, usesBorrowed bool) *pool {
 	therapyCount := len(inputs.Therapies)
 	p := &pool{
 		finding: newColumn(inputs), own: newColumn(inputs), line: newColumn(inputs),
-		isMixed:     !inputs.HasStage || !inputs.HasCancerType,
-		evenCourses: make([]int64, therapyCount), groupedCourses: make([]int64, therapyCount),
+		isMixed:                !inputs.HasStage || !inputs.HasCancerType,
+		spreads:                make([]spread, therapyCount),
 		excludingPatientCounts: make([]int64, therapyCount), alteredPatientCounts: make([]int64, therapyCount),
 	}
 	for therapy := range inputs.Therapies {
@@ -94,9 +93,11 @@ func (p *pool) addSite(inputs *Inputs, builder *tableBuilder, siteIndex int) {
 			continue
 		}
 		hasPacket = true
+		p.maxNoiseVariance = max(p.maxNoiseVariance, packet.NoiseVariance)
 		lacksLifeTable = lacksLifeTable || !hasLifeTable(packet)
 		given := findGivenTherapies(packet)
 		if stratum.Role == profile.RoleBorrowed {
+			p.addSpread(packet, given, given&p.borrowable)
 			given &= p.borrowable
 			p.line.addPacket(packet, given, siteIndex)
 			stratum.totals.AddTable(builder.build(packet, stratum.ownStratum.getPacket(siteIndex), given))
@@ -108,13 +109,16 @@ func (p *pool) addSite(inputs *Inputs, builder *tableBuilder, siteIndex int) {
 		if stratum.Role != profile.RoleOwn {
 			continue
 		}
-		p.addOwnPacket(stratum, packet, given)
+		for therapy := range given.all() {
+			stratum.courseCounts[therapy] += countCourses(packet, therapy)
+		}
 		p.own.addPacket(packet, given, siteIndex)
 		uncounted := allTherapies
 		if p.hasBorrowed && inputs.findStratum(profile.RoleBorrowed, stratum.Line).getPacket(siteIndex) != nil {
 			uncounted = ^p.borrowable
 		}
 		p.line.addPacket(packet, given&uncounted, siteIndex)
+		p.addSpread(packet, given, given&uncounted)
 	}
 	if hasPacket {
 		p.siteCount++
@@ -147,50 +151,6 @@ func (p *pool) addExclusions(packet *evidence.Packet) {
 	for therapy := range therapySet(packet.MostlyAltered).all() {
 		p.alteredPatientCounts[therapy] += patientCount
 	}
-}
-
-func (p *pool) addOwnPacket(stratum *pooledStratum, packet *evidence.Packet, given therapySet) {
-	var totalCount int64
-	for therapy := range given.all() {
-		stratum.courseCounts[therapy] += countCourses(packet, therapy)
-		totalCount += countCourses(packet, therapy)
-	}
-	if !p.isMixed || packet.NoiseVariance != 0 {
-		return
-	}
-	// With c of the N courses of each hidden stratum, a therapy has Σc²/N = courses − overlap.
-	const scale = 1024
-	for therapy := range given.all() {
-		count := countCourses(packet, therapy)
-		overlap := int64(evidence.GetCount(packet.Overlap, therapy))
-		p.evenCourses[therapy] += scale * count * count / totalCount
-		p.groupedCourses[therapy] += scale*count - scale/evidence.StratumScale*overlap
-	}
-}
-
-// computeReach estimates the share of the patient's strata, by courses, in which therapy is given:
-// that of the possible lines, and that of the stages and cancer types that the packets mix.
-func (p *pool) computeReach(therapy int, s *shift) (lineReach, stageReach float64) {
-	var therapyCount, totalCount, reachedCount int64
-	for index := range p.strata {
-		therapyCount += max(p.strata[index].courseCounts[therapy], 0)
-		totalCount += max(sum(p.strata[index].courseCounts), 0)
-	}
-	minShare := float64(minReachRatio*float64(therapyCount)) / float64(max(totalCount, 1))
-	for index := range p.strata {
-		counts := p.strata[index].courseCounts
-		if lineCount := max(sum(counts), 0); lineCount == totalCount || s.exceeds(counts[therapy], lineCount, minShare) {
-			reachedCount += lineCount
-		}
-	}
-	lineReach = float64(reachedCount+1) / float64(totalCount+1)
-	if !p.isMixed {
-		return lineReach, 1
-	}
-	// A site's own ratio deviates by about stageReachSD.
-	const stageReachSD = 0.3
-	deviation := float64(stageReachSD * math.Sqrt(float64(s.finding.ratio*s.finding.ratio*s.finding.concentration)))
-	return lineReach, float64(p.evenCourses[therapy])/float64(max(p.groupedCourses[therapy], 1)) + float64(s.z*deviation)
 }
 
 func sum[T int64 | float64](values []T) (total T) {

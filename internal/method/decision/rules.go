@@ -10,7 +10,8 @@ import (
 type rules struct {
 	// eligible holds the therapies that suit the patient, and rankable those of them whose regimens do too.
 	eligible, rankable therapySet
-	targeted           therapySet
+	// targeted holds those that are given for a finding, and specific those of them whose finding the borrowed strata lack.
+	targeted, specific therapySet
 	// objected holds the rankable therapies whose Objection holds, and conditional those with an UnconfirmedFinding.
 	objected, conditional therapySet
 	// mostlyAltered holds the therapies whose unstated target most matching patients have.
@@ -34,6 +35,7 @@ func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
 		isOffTarget := therapy.Standing == standingOffTarget
 		isMajority := isOffTarget && therapy.IsMajoritySufficient && shift.exceeds(courseCount, p.patientCount, 0.5)
 		r.targeted.addIf(index, therapy.Standing == standingTargeted)
+		r.specific.addIf(index, r.targeted.contains(index) && !therapy.IsTargetShared)
 		r.eligible.addIf(index, therapy.Standing == standingEligible || r.targeted.contains(index) || isMajority)
 		backbones.addIf(index, therapy.IsBackbone)
 		r.companions[index] = findCompanions(p.getPractice(index), therapy.IsAddOn, shift)

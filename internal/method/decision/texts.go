@@ -67,6 +67,10 @@ func (a *analysis) formatHeadline(m *Members) string {
 	} else {
 		headline = a.describeLackOfLeader() + a.describeOptions()
 	}
+	scarce := a.rules.specific & a.rules.rankable &^ a.rules.objected
+	if scarce != 0 && scarce&newTherapySet(a.options) == 0 && a.unmetRequirement < 0 {
+		headline += "; too few comparable patients received the targeted " + a.inputs.joinNames(slices.Collect(scarce.all()))
+	}
 	if m.MissingCouldChangeTop {
 		headline += "; counts that sites did not send could change this"
 	}

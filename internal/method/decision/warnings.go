@@ -71,6 +71,11 @@ func (w *warningList) addLimits(a *analysis) {
 		w.add(WarningFewWithFinding, "", "Under 20 patients with the findings were counted, "+
 			"so the figures of this line describe mostly patients without them.")
 	}
+	for _, index := range a.options[len(a.members):] { // The clinical rules give those of the leading set.
+		if therapy := &a.inputs.Therapies[index]; therapy.Caution != "" {
+			w.add(WarningCaution, therapy.Name, "%s: %s", therapy.Name, therapy.Caution)
+		}
+	}
 	for _, therapy := range a.options {
 		if name := a.inputs.Therapies[therapy].Name; !a.pool.line[therapy].hasFigures() {
 			w.add(WarningFewInLine, name, "Few patients received %s in this line, so its figures include other lines.", name)
@@ -78,7 +83,7 @@ func (w *warningList) addLimits(a *analysis) {
 	}
 	for therapy := range a.rules.rankable.all() {
 		counts := a.getSupportCounts(therapy)
-		isCommon := a.rules.targeted.contains(therapy) || a.usage[therapy] >= float64(minUsageShare*sum(a.usage))
+		isCommon := a.rules.specific.contains(therapy) || a.usage[therapy] >= float64(minUsageShare*sum(a.usage))
 		if name := a.inputs.Therapies[therapy].Name; isCommon && counts.siteCount == 1 && a.support[therapy] >= minRowCourses {
 			w.add(WarningSingleSiteTherapy, name, "Only one site gave %s, so it cannot be suggested.", name)
 		}
