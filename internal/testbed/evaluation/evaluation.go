@@ -26,10 +26,17 @@ const (
 	StudyLifetime = "lifetime"
 	// StudyWithholding compares the answers of a network that withholds packets with those of all packets.
 	StudyWithholding = "withholding"
+	// StudyConsultation scores method 6 against simulated truth.
+	StudyConsultation = "consultation"
+	// StudyConsultationClosing is StudyClosing for consultations.
+	StudyConsultationClosing = "consultation-closing"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime, StudyWithholding}
+var Studies = []string{
+	StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime, StudyWithholding,
+	StudyConsultation, StudyConsultationClosing,
+}
 
 // DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory, and the slow lifetime and withholding studies.
 var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
@@ -111,6 +118,12 @@ func Run(options Options) (*Report, error) {
 			err = runLifetimeStudy(m, &options, report)
 		case StudyWithholding:
 			err = runWithholdingStudy(&options, report)
+		case StudyConsultation:
+			runVariantRegimes(&options, report)
+			runCommonRegimes(&options, report)
+			runUnsentRegimes(&options, report)
+		case StudyConsultationClosing:
+			err = runConsultationTraffic(&options, report)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s study: %w", study, err)
