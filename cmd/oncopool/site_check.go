@@ -65,7 +65,8 @@ func init() {
 			err = updateReviewFile(report.ReviewItems)
 		}
 		// A study or FHIR export is expected to need a mapping at first, so only its report says so.
-		if err == nil && !report.CanImport && (result.Format == importer.FormatCSV || len(result.Errors) > 0 && len(result.MissingMappings) == 0) {
+		isCSV := result.Format == importer.FormatCSV || result.Format == importer.FormatOMOP
+		if err == nil && !report.CanImport && (isCSV || len(result.Errors) > 0 && len(result.MissingMappings) == 0) {
 			return fmt.Errorf("%s: %w", arguments[0], result.CheckImportable())
 		}
 		return err

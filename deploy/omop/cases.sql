@@ -1,5 +1,9 @@
--- Prints a case file from an OMOP CDM 5.4 database in PostgreSQL 12 or later. docs/omop.md describes its rules and limits.
+-- Prints the records of each treated patient of an OMOP CDM 5.4 database in PostgreSQL 12 or later, for `oncopool site import`.
 -- Run it with psql, with the CDM and vocabulary schemas in search_path. It writes nothing to the database.
+--
+-- The query decides nothing that changes a count: the importer does, and reports what it does not understand.
+-- It prints the concepts that the records use, and then each patient's equal records of one month as one row.
+-- It omits only the measurements and observations that are a number with a unit. docs/omop.md has the rules.
 
 -- Without this, psql exits with 0 after an error.
 \set ON_ERROR_STOP on
@@ -9,264 +13,226 @@
 -- The planner expects about one row from each pattern, and would then repeat whole aggregations for every patient.
 SET enable_nestloop = off;
 SET jit = off;
+SET work_mem = '256MB';
+SET DateStyle = ISO;
+
+-- An extract can lack these two tables. The importer then says so.
+SELECT to_regclass('episode') IS NOT NULL AS has_episode, to_regclass('procedure_occurrence') IS NOT NULL AS has_procedure
+\gset
 
 COPY (
-WITH anticancer_ingredient AS (
-  -- Antineoplastic agents, endocrine therapy, thalidomide, lenalidomide and pomalidomide.
-  -- Ethinyl estradiol is mostly a contraceptive, and trifluridine treats a cancer only together with tipiracil.
-  SELECT ingredient.concept_id, ingredient.concept_name
-  FROM concept atc
-  JOIN concept_ancestor ON ancestor_concept_id = atc.concept_id
-  JOIN concept ingredient ON ingredient.concept_id = descendant_concept_id AND ingredient.concept_class_id = 'Ingredient'
-  WHERE atc.vocabulary_id = 'ATC' AND atc.concept_code IN ('L01', 'L02', 'L04AX02', 'L04AX04', 'L04AX06')
-    AND lower(ingredient.concept_name) NOT IN ('ethinyl estradiol', 'trifluridine')
+-- A de-identified extract can lack these columns. Their names then resolve to this row.
+WITH absent_column AS (
+  SELECT NULL::text AS value_as_string, NULL::text AS value_source_value, NULL::text AS drug_source_value,
+    NULL::text AS condition_source_value, NULL::text AS measurement_source_value, NULL::text AS observation_source_value,
+    NULL::text AS procedure_source_value, NULL::text AS episode_source_value,
+    NULL::integer AS condition_status_concept_id, NULL::text AS condition_status_source_value,
+    NULL::integer AS qualifier_concept_id, NULL::text AS qualifier_source_value,
+    NULL::integer AS unit_concept_id, NULL::text AS unit_source_value, NULL::date AS visit_end_date
+),
+-- The groups of concepts that the vocabulary's hierarchy gives.
+hierarchy_trait AS (
+  SELECT descendant_concept_id AS concept_id, trait
+  FROM (VALUES ('ATC', 'L01', 'anticancer'), ('ATC', 'L02', 'anticancer'), ('ATC', 'V10', 'anticancer'),
+    ('ATC', 'L04AX02', 'anticancer'), ('ATC', 'L04AX04', 'anticancer'), ('ATC', 'L04AX06', 'anticancer'),
+    ('SNOMED', '363346000', 'malignant'), ('SNOMED', '128462008', 'metastasis'), ('SNOMED', '94392001', 'nodal')
+  ) AS root (vocabulary_id, concept_code, trait)
+  JOIN concept USING (vocabulary_id, concept_code)
+  JOIN concept_ancestor ON ancestor_concept_id = concept_id
+),
+icd_concept AS (
+  SELECT concept_id, concept_code FROM concept
+  WHERE vocabulary_id IN ('ICD10', 'ICD10CM', 'ICD10GM', 'ICD10CN', 'CIM10', 'KCD7')
+),
+-- The first and last ICD-10 category of a concept's own code, or of the codes that map to it.
+icd_range AS (
+  SELECT concept_id, left(min(concept_code), 3) || ' ' || left(max(concept_code), 3) AS categories
+  FROM (
+    SELECT * FROM icd_concept
+    UNION ALL
+    SELECT concept_id_2, concept_code FROM icd_concept
+    JOIN concept_relationship ON concept_id_1 = concept_id AND relationship_id = 'Maps to' AND invalid_reason IS NULL
+  ) AS coded
+  GROUP BY concept_id
+),
+cancer_concept AS (
+  SELECT concept_id FROM hierarchy_trait WHERE trait = 'malignant'
+  UNION SELECT concept_id FROM icd_range WHERE categories ~ 'C|D4[5-7]'
+  UNION SELECT concept_id FROM concept WHERE vocabulary_id = 'ICDO3'
+),
+product_ingredient AS (
+  SELECT descendant_concept_id AS product_id, concept_id AS ingredient_id
+  FROM concept JOIN concept_ancestor ON ancestor_concept_id = concept_id
+  WHERE concept_class_id = 'Ingredient'
+),
+patient AS (
+  SELECT person_id FROM drug_exposure
+  JOIN product_ingredient ON product_id = drug_concept_id
+  JOIN hierarchy_trait ON concept_id = ingredient_id AND trait = 'anticancer'
   UNION
-  SELECT concept_id, concept_name FROM concept WHERE concept_class_id = 'Ingredient' AND lower(concept_name) = 'tipiracil'
+  SELECT person_id FROM condition_occurrence
+  WHERE condition_concept_id IN (SELECT * FROM cancer_concept) OR condition_source_concept_id IN (SELECT * FROM cancer_concept)
+\if :has_episode
+  UNION
+  SELECT person_id FROM episode
+\endif
 ),
 -- RxNorm has conjugates and liposomal or protein-bound forms as precise ingredients of the plain drug, as it has salts.
 precise_ingredient AS (
-  SELECT precise.concept_id, precise.concept_name, ingredient.concept_id AS ingredient_id
-  FROM anticancer_ingredient ingredient
-  JOIN concept_relationship ON concept_id_2 = ingredient.concept_id AND relationship_id = 'Form of' AND concept_relationship.invalid_reason IS NULL
-  JOIN concept precise ON precise.concept_id = concept_id_1 AND precise.concept_class_id = 'Precise Ingredient'
+  SELECT concept_id AS precise_id, concept_id_2 AS ingredient_id
+  FROM concept
+  JOIN concept_relationship ON concept_id_1 = concept_id AND relationship_id = 'Form of' AND concept_relationship.invalid_reason IS NULL
+  WHERE concept_class_id = 'Precise Ingredient'
 ),
 precise_product AS (
-  SELECT descendant_concept_id AS product_id, ingredient_id, min(precise.concept_name) AS concept_name
-  FROM precise_ingredient precise
-  JOIN concept_relationship ON concept_id_2 = precise.concept_id AND relationship_id = 'Has precise ing' AND concept_relationship.invalid_reason IS NULL
+  SELECT descendant_concept_id AS product_id, ingredient_id, min(precise_id) AS precise_id
+  FROM precise_ingredient
+  JOIN concept_relationship ON concept_id_2 = precise_id AND relationship_id = 'Has precise ing' AND concept_relationship.invalid_reason IS NULL
   JOIN concept component ON component.concept_id = concept_id_1 AND component.concept_class_id = 'Clinical Drug Comp'
   JOIN concept_ancestor ON ancestor_concept_id = component.concept_id
   GROUP BY 1, 2
 ),
-local_route AS (
-  SELECT '\m(topical|(?<!(sub|per)[- ])cutaneous|ophthalmic|intravitreal|intraocular|intravesical|pyelocal[iy]ceal)' AS pattern
+product_form AS (
+  SELECT concept_id_1 AS product_id, min(concept_name) AS form_name
+  FROM concept
+  JOIN concept_relationship ON concept_id_2 = concept_id AND relationship_id = 'RxNorm has dose form' AND concept_relationship.invalid_reason IS NULL
+  WHERE concept_class_id = 'Dose Form'
+  GROUP BY 1
 ),
-local_product AS (
-  SELECT concept_id_1 AS product_id
-  FROM concept dose_form
-  JOIN local_route ON dose_form.concept_name ~* pattern
-  JOIN concept_relationship ON concept_id_2 = dose_form.concept_id AND relationship_id = 'RxNorm has dose form' AND concept_relationship.invalid_reason IS NULL
-  WHERE dose_form.concept_class_id = 'Dose Form'
+trait AS (
+  SELECT * FROM hierarchy_trait
+  UNION
+  SELECT ingredient_id, 'oral' FROM product_ingredient JOIN product_form USING (product_id)
+  GROUP BY 1 HAVING bool_and(form_name ~* '\moral\M')
+  UNION
+  SELECT ingredient.concept_id, 'classified' FROM concept ingredient
+  JOIN concept_ancestor ON descendant_concept_id = ingredient.concept_id
+  JOIN concept atc ON atc.concept_id = ancestor_concept_id AND atc.vocabulary_id = 'ATC'
+  WHERE ingredient.concept_class_id = 'Ingredient'
 ),
 exposure AS (
-  SELECT person_id, drug_exposure_start_date AS start_date, nullif(days_supply, 0) AS supply_day_count,
-    CASE WHEN lower(ingredient.concept_name) = 'tipiracil' THEN 'trifluridine-tipiracil'
-      ELSE coalesce(precise_product.concept_name, precise_source.concept_name, ingredient.concept_name) END AS drug,
-    -- The end is a required column, so an ETL stores a far date for an open one.
-    CASE WHEN drug_exposure_end_date <= current_date + 366 THEN drug_exposure_end_date END AS stated_end_date,
-    coalesce(record_type.concept_name ~* 'self.?report|survey', false) AS is_reported,
-    coalesce(record_type.concept_name ~* 'prescri|dispens|order|pharmacy|medication list', false) AS is_supply,
-    -- A type such as "EHR" or "Claim" does not say that tablets are a supply.
-    concat_ws(' ', coalesce(route.concept_name, route_source_value), product.concept_name) ~* '\moral\M'
-      AND coalesce(record_type.concept_name !~* 'administ', true) AND coalesce(drug_exposure_end_date <= drug_exposure_start_date, true) AS is_open_oral_supply,
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT person_id, drug_concept_id, drug_source_concept_id, drug_type_concept_id, route_concept_id, route_source_value,
+      drug_source_value AS source_text, drug_exposure_start_date AS start_date, nullif(days_supply, 0) AS supply_day_count, refills,
+      -- The end is a required column, so an ETL stores a far date for an open one.
+      CASE WHEN drug_exposure_end_date <= current_date + 366 THEN drug_exposure_end_date END AS end_date
+    FROM drug_exposure) AS stated
+  WHERE person_id IN (SELECT * FROM patient)
+),
+record_type AS MATERIALIZED (
+  SELECT concept_id, concept_name ~* 'prescri|dispens|order|pharmacy|medication list' AS is_supply,
     -- Each refill of a dispensed drug has its own row.
-    CASE WHEN record_type.concept_name !~* 'dispens|pharmacy|claim|administ' OR record_type.concept_name IS NULL THEN nullif(greatest(refills, 0), 0) END AS refill_count
-  FROM drug_exposure
-  JOIN concept_ancestor ON descendant_concept_id = drug_concept_id
-  JOIN anticancer_ingredient ingredient ON ingredient.concept_id = ancestor_concept_id
-  JOIN concept product ON product.concept_id = drug_concept_id
-  LEFT JOIN precise_product ON product_id = drug_concept_id AND precise_product.ingredient_id = ingredient.concept_id
-  LEFT JOIN precise_ingredient precise_source ON precise_source.concept_id = drug_source_concept_id AND precise_source.ingredient_id = ingredient.concept_id
-  LEFT JOIN concept route ON route.concept_id = nullif(route_concept_id, 0)
-  LEFT JOIN concept record_type ON record_type.concept_id = drug_type_concept_id
-  CROSS JOIN local_route
-  WHERE concat_ws(' ', coalesce(route.concept_name, route_source_value), product.concept_name) !~* pattern
-    AND NOT EXISTS (SELECT FROM local_product WHERE local_product.product_id = drug_concept_id)
+    concept_name ~* 'dispens|pharmacy|claim|administ' AS has_refill_rows
+  FROM concept WHERE concept_id IN (SELECT drug_type_concept_id FROM drug_exposure)
 ),
 -- A supply bridges the time until its refill. It does not show that the patient took the last fill, which lasts 90 days unless stated.
 -- Refills count only if the end can be the one that an ETL infers from the first fill. Any other end is that of the whole prescription.
-dose AS (
-  SELECT person_id, drug, start_date, bool_and(is_reported) AS is_reported,
-    max(greatest(start_date, stated_end_date, start_date + least(coalesce(supply_day_count, CASE WHEN is_supply OR is_open_oral_supply THEN 90 ELSE 1 END), 366) - 1)) AS supply_end_date,
-    max(greatest(start_date, stated_end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date,
-    max(start_date + least(coalesce(supply_day_count, nullif(stated_end_date - start_date, 0) + 1, 90) * (refill_count + 1.0), 366)::integer - 1)
-      FILTER (WHERE refill_count IS NOT NULL AND (coalesce(stated_end_date - start_date, 0) IN (0, supply_day_count - 1, supply_day_count)
-        OR supply_day_count IS NULL AND stated_end_date - start_date <= 90)) AS refill_end_date
+monthly_exposure AS (
+  SELECT person_id, drug_concept_id, drug_source_concept_id, drug_type_concept_id, route_concept_id, route_source_value, source_text,
+    min(start_date) AS first_date, max(start_date) AS last_date,
+    count(DISTINCT start_date) FILTER (WHERE supply_day_count IS NULL AND coalesce(end_date <= start_date, true)) AS single_day_count,
+    max(greatest(start_date, end_date - CASE WHEN is_supply THEN coalesce(supply_day_count, 90) ELSE 0 END)) AS end_date,
+    max(greatest(end_date, start_date + least(coalesce(supply_day_count, CASE WHEN is_supply THEN 90 ELSE 1 END), 366) - 1,
+      CASE WHEN refills > 0 AND has_refill_rows IS NOT TRUE
+        AND (coalesce(end_date - start_date, 0) IN (0, supply_day_count - 1, supply_day_count) OR supply_day_count IS NULL AND end_date - start_date <= 90)
+      THEN start_date + least(coalesce(supply_day_count, nullif(end_date - start_date, 0) + 1, 90) * (refills + 1.0), 366)::integer - 1 END
+    )) AS supply_end_date
   FROM exposure
-  GROUP BY 1, 2, 3
+  LEFT JOIN record_type ON concept_id = drug_type_concept_id
+  GROUP BY 1, 2, 3, 4, 5, 6, 7, date_trunc('month', start_date::timestamp)
 ),
--- As in the importer, the depot of a GnRH analog lasts up to 182 days.
-dose_with_continuation AS (
-  SELECT *, start_date - max(greatest(supply_end_date, refill_end_date, CASE WHEN drug ~* 'relin\M|leuprolide|degarelix' THEN start_date + 182 END))
-    OVER earlier_own_dose <= 90 AS is_continuation
-  FROM dose
-  WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+oncology_concept AS (
+  SELECT concept_id FROM concept WHERE vocabulary_id IN ('Cancer Modifier', 'OMOP Genomic')
 ),
--- A drug's doses form one period until a gap of over 90 days. The importer joins the periods into regimens and lines.
--- The refills of a prescription bridge the time until its renewal, unless another drug has started or resumed meanwhile.
-dose_with_gap AS (
-  SELECT *, start_date - greatest(max(supply_end_date) OVER earlier_own_dose,
-    CASE WHEN max(start_date) FILTER (WHERE is_continuation IS NOT TRUE) OVER earlier_dose <= max(start_date) OVER earlier_own_dose + 28
-      THEN max(refill_end_date) OVER earlier_own_dose END) AS gap_day_count
-  FROM dose_with_continuation
-  WINDOW earlier_own_dose AS (PARTITION BY person_id, drug ORDER BY start_date ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING),
-    earlier_dose AS (PARTITION BY person_id ORDER BY start_date GROUPS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+fact (omop_table, person_id, concept_id, source_concept_id, value_concept_id, qualifier_concept_id,
+  source_text, value_text, qualifier_text, start_date, end_date) AS (
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT 'condition_occurrence', person_id, condition_concept_id, condition_source_concept_id, NULL::integer, condition_status_concept_id,
+      condition_source_value, NULL::text, condition_status_source_value, condition_start_date, NULL::date
+    FROM condition_occurrence) AS stated
+  UNION ALL
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT 'measurement', person_id, measurement_concept_id, measurement_source_concept_id, value_as_concept_id, NULL::integer,
+      measurement_source_value, coalesce(nullif(trim(value_source_value), ''), value_as_number::text), NULL::text, measurement_date, NULL::date
+    FROM measurement
+    WHERE value_as_number IS NULL OR coalesce(unit_concept_id, 0) = 0 AND coalesce(unit_source_value, '') = ''
+      OR measurement_concept_id IN (SELECT * FROM oncology_concept)) AS stated
+  UNION ALL
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT 'observation', person_id, observation_concept_id, observation_source_concept_id, value_as_concept_id, qualifier_concept_id,
+      observation_source_value, coalesce(nullif(trim(value_as_string), ''), nullif(trim(value_source_value), ''), value_as_number::text),
+      qualifier_source_value, observation_date, NULL::date
+    FROM observation
+    WHERE value_as_number IS NULL OR coalesce(unit_concept_id, 0) = 0 AND coalesce(unit_source_value, '') = '') AS stated
+\if :has_procedure
+  UNION ALL
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT 'procedure_occurrence', person_id, procedure_concept_id, procedure_source_concept_id, NULL::integer, NULL::integer,
+      procedure_source_value, NULL::text, NULL::text, procedure_date, NULL::date
+    FROM procedure_occurrence) AS stated
+\endif
+\if :has_episode
+  UNION ALL
+  SELECT stated.* FROM absent_column, LATERAL (
+    SELECT 'episode', person_id, episode_concept_id, NULL::integer, episode_object_concept_id, NULL::integer,
+      NULL::text, episode_source_value, NULL::text, episode_start_date, episode_end_date
+    FROM episode) AS stated
+\endif
 ),
-numbered_dose AS (
-  SELECT *, count(*) FILTER (WHERE gap_day_count > 90) OVER (PARTITION BY person_id, drug ORDER BY start_date) AS period_number
-  FROM dose_with_gap
-),
-drug_period AS (
-  SELECT person_id, drug, min(start_date) AS start_date, max(end_date) AS end_date,
-    coalesce(min(start_date) FILTER (WHERE NOT is_reported) > min(start_date) + 28, true) AS is_given_elsewhere
-  FROM numbered_dose
-  GROUP BY person_id, drug, period_number
-),
--- A code of the vocabulary ICDO3 has the form 8140/3-C34.1.
-coded_condition AS (
-  SELECT person_id, CASE WHEN condition_start_date > '1970-01-01' THEN condition_start_date END AS condition_start_date,
-    concept_code AS code, vocabulary_id = 'ICDO3' AS has_morphology,
-    substring(concept_code FROM '[CD]\d[\dAB]') AS category
-  FROM condition_occurrence
-  CROSS JOIN LATERAL (VALUES (condition_concept_id), (condition_source_concept_id)) AS coding (concept_id)
-  JOIN concept USING (concept_id)
-  WHERE vocabulary_id IN ('ICD10', 'ICD10CM', 'ICD10GM') AND concept_code ~ '^(C|D4[56]|D47\.3)'
-    OR vocabulary_id = 'ICDO3' AND concept_code ~ '^\d{4}/3-C'
-),
--- Metastases, unspecified sites and the common skin carcinomas are no second cancer.
--- One category can hold different diseases, as C92.0 and C92.1 do, so there the subcategory is the site.
-primary_condition AS (
-  SELECT *, code ~ '^(C8[1-9]|C9[0-6]|D|959|9[6-9])' AS is_hematologic,
-    CASE WHEN category IN ('C19', 'C20') THEN 'C18' WHEN category IN ('C43', 'C4A') THEN 'C44'
-      WHEN code ~ '^C(8[348]|9[0-6])' THEN left(code, 5) ELSE category END AS site
-  FROM coded_condition
-  WHERE code !~ '^(C44|C7[6-9B]|C80|C97|80[5-9]\d/3-C44)'
-),
--- code is NULL for a patient with several cancers, because a drug exposure does not say which one it treats.
-diagnosis AS (
-  SELECT person_id, min(condition_start_date) AS first_date,
-    bool_and(is_hematologic OR site IN ('C70', 'C71', 'C72')) AS has_no_metastatic_stage,
-    CASE WHEN count(DISTINCT is_hematologic) = 1
-      AND count(DISTINCT site) FILTER (WHERE NOT (is_hematologic AND has_morphology)) <= 1
-      AND count(DISTINCT code) FILTER (WHERE has_morphology) <= 1
-    THEN coalesce(min(code) FILTER (WHERE has_morphology), mode() WITHIN GROUP (ORDER BY code)) END AS code
-  FROM primary_condition
-  GROUP BY person_id
-),
--- An ETL stores a code in the table of its standard concept's domain, which for a metastasis is mostly Measurement.
-fact AS NOT MATERIALIZED (
-  SELECT stored.*, coalesce(result.concept_name, nullif(trim(source_value), ''), number::text) AS result_name
-  FROM (
-    SELECT person_id, measurement_concept_id, measurement_source_concept_id, measurement_date, value_as_concept_id, value_source_value, value_as_number FROM measurement
-    UNION ALL
-    -- A de-identified extract can lack the text columns, whose names then resolve to absent_text.
-    SELECT stated.* FROM (SELECT NULL::text AS value_as_string, NULL::text AS value_source_value) AS absent_text, LATERAL (
-      SELECT person_id, observation_concept_id, observation_source_concept_id, observation_date, value_as_concept_id,
-        coalesce(nullif(trim(value_as_string), ''), value_source_value), value_as_number FROM observation) AS stated
-    UNION ALL
-    SELECT person_id, condition_concept_id, condition_source_concept_id, condition_start_date, NULL, NULL, NULL FROM condition_occurrence
-  ) AS stored (person_id, standard_id, source_id, fact_date, value_id, source_value, number)
-  LEFT JOIN concept result ON result.concept_id = nullif(value_id, 0)
-),
-negative_result AS (
-  SELECT '^(negative|absent|not detected|none detected|undetected|not present|no|none|false|wild.?type|0(\.0*)?)$' AS pattern
-),
-positive_result AS (
-  SELECT '^(positive|pos|present|detected|confirmed|yes|y|true)$' AS pattern
-),
-spread_concept AS (
-  SELECT concept_id, concept_name, concept_code ~* '(^|AJCC/UICC-|FIGO-)Stage-4[A-C]?\d?$' AS is_stage
-  FROM concept
-  WHERE vocabulary_id IN ('ICD10', 'ICD10CM', 'ICD10GM') AND concept_code ~ '^C7[89]'
-    OR vocabulary_id = 'Cancer Modifier' AND (concept_code ~* '(^|AJCC/UICC-|FIGO-)(Stage-4[A-C]?\d?|M1[a-d]?\d?)$'
-      OR concept_class_id = 'Metastasis' AND concept_name !~* '\m(no|without|regional)\M' AND (concept_name !~* 'lymph node' OR concept_name ~* 'distant'))
-),
--- A value must affirm the concept or repeat it. is_dismissed marks the known values that deny it, doubt it or state that it was not assessed.
--- A C77 code, for the lymph nodes, can map to a metastasis too.
-spread_record AS (
-  SELECT person_id, fact_date, is_stage, result_name,
-    result_name IS NULL OR result_name ~* positive_result.pattern
-      OR result_name ~* '^(\+|1(\.0*)?|[cp]?M1[a-d]?\d?|(stage[ -]?)?IV[A-C]?\d?|stage[ -]?4[A-C]?\d?)$'
-      OR is_stage AND result_name ~* '^4([A-C]\d?|\.0*)?$' OR replace(result_name, '.', '') = replace(source.concept_code, '.', '')
-      OR length(result_name) > 3 AND strpos(lower(' ' || spread_concept.concept_name || ' '), lower(' ' || result_name || ' ')) > 0
-      OR value_id IN (SELECT concept_id FROM spread_concept) AS is_affirmed,
-    result_name ~* negative_result.pattern OR result_name ~* ('^(-|n|neg|n/a|[cp]?M[0X]|ruled out|possible|not (identified|seen|applicable|assessed)'
-      || '|no evidence of (disease|metastas[ei]s))$|^(unknown|indeterminate|equivocal|suspected)') AS is_dismissed
+-- A text is printed only in place of a concept, except that of a drug, which can be more specific than its concept.
+record AS MATERIALIZED (
+  SELECT omop_table, person_id, nullif(concept_id, 0) AS concept_id, nullif(source_concept_id, 0) AS source_concept_id,
+    nullif(value_concept_id, 0) AS value_concept_id, nullif(qualifier_concept_id, 0) AS qualifier_concept_id,
+    CASE WHEN coalesce(concept_id, 0) = 0 AND coalesce(source_concept_id, 0) = 0 THEN source_text END AS source_text,
+    CASE WHEN coalesce(value_concept_id, 0) = 0 THEN value_text END AS value_text,
+    CASE WHEN coalesce(qualifier_concept_id, 0) = 0 THEN qualifier_text END AS qualifier_text,
+    min(start_date) AS first_date, max(start_date) AS last_date, max(end_date) AS end_date,
+    NULL::date AS supply_end_date, count(*) AS record_count
   FROM fact
-  CROSS JOIN LATERAL (VALUES (standard_id), (source_id)) AS coding (concept_id)
-  JOIN spread_concept USING (concept_id)
-  LEFT JOIN concept source ON source.concept_id = source_id
-  CROSS JOIN positive_result
-  CROSS JOIN negative_result
-  WHERE fact_date > '1970-01-01' AND coalesce(source.concept_code, '') !~ '^C77'
-),
-spread AS (
-  SELECT person_id, min(fact_date) AS first_date, min(fact_date) FILTER (WHERE is_stage) AS stage_four_date
-  FROM spread_record
-  WHERE is_affirmed
+  WHERE person_id IN (SELECT * FROM patient)
+  GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, date_trunc('month', start_date::timestamp)
+  UNION ALL
+  -- The concept is one ingredient, the source concept its precise form, the value the product, and the qualifier the type of the record.
+  -- The qualifier's text is the route and the dose form. The count is that of the days with a record of one day and no supply.
+  SELECT 'drug_exposure', person_id, coalesce(ingredient.ingredient_id, nullif(drug_concept_id, 0), nullif(drug_source_concept_id, 0)),
+    coalesce(precise_product.precise_id, precise_source.precise_id), nullif(drug_concept_id, 0), nullif(drug_type_concept_id, 0),
+    source_text, NULL, concat_ws(' ', coalesce(route.concept_name, route_source_value), form_name),
+    first_date, last_date, end_date, supply_end_date, single_day_count
+  FROM monthly_exposure
+  LEFT JOIN product_ingredient ingredient ON ingredient.product_id = drug_concept_id
+  LEFT JOIN precise_product ON precise_product.product_id = drug_concept_id AND precise_product.ingredient_id = ingredient.ingredient_id
+  LEFT JOIN precise_ingredient precise_source
+    ON precise_source.precise_id = drug_source_concept_id AND precise_source.ingredient_id = ingredient.ingredient_id
+  LEFT JOIN product_form ON product_form.product_id = drug_concept_id
+  LEFT JOIN concept route ON route.concept_id = nullif(route_concept_id, 0)
+  UNION ALL
+  SELECT 'visit_occurrence', person_id, NULL, NULL, NULL, NULL, NULL, NULL, NULL, min(start_date), max(start_date), max(end_date), NULL, count(*)
+  FROM absent_column, LATERAL (SELECT person_id, visit_start_date AS start_date, visit_end_date AS end_date FROM visit_occurrence) AS visit
+  WHERE person_id IN (SELECT * FROM patient) AND start_date <= current_date
+  GROUP BY person_id
+  UNION ALL
+  SELECT 'death', person_id, NULL, NULL, NULL, NULL, NULL, NULL, NULL, min(death_date), max(death_date), NULL, NULL, count(*)
+  FROM death
+  WHERE person_id IN (SELECT * FROM patient)
   GROUP BY person_id
 ),
--- The concept names the finding, so it needs no value.
-variant AS (
-  SELECT DISTINCT person_id, fact_date, concept_name, concept_class_id, split_part(concept_name, ' ', 1) AS gene,
-    CASE WHEN result_name !~* positive_result.pattern THEN result_name END AS unclear_result
-  FROM fact
-  JOIN concept ON concept_id = standard_id AND vocabulary_id = 'OMOP Genomic'
-  CROSS JOIN negative_result
-  CROSS JOIN positive_result
-  WHERE coalesce(result_name, '') !~* negative_result.pattern
-),
-counted_variant AS (
-  SELECT *, count(*) OVER (PARTITION BY person_id, fact_date, gene, concept_class_id) AS class_count,
-    count(*) FILTER (WHERE concept_class_id ~ 'Protein Variant$') OVER (PARTITION BY person_id, fact_date, gene) AS protein_count
-  FROM variant
-),
--- A protein substitution is written as BRAF:V600E. Any other concept keeps its name and an unclear result, for [findings] in the mapping file.
--- One variant can have a concept for each of the DNA, the RNA and the protein.
-finding AS (
-  SELECT person_id, min(fact_date) AS first_date, coalesce(concept_name || ' with the result ' || translate(unclear_result, ';', ' '),
-    regexp_replace(concept_name, '^(\S+) protein: Substitution in position (\d+) of (\w+) replaced by (\w+)( measurement)?$', '\1:\3\2\4')) AS name
-  FROM counted_variant
-  WHERE concept_class_id !~ '[DR]NA Variant$' OR class_count > protein_count
-  GROUP BY person_id, name
-),
--- Drugs that start within 28 days are one regimen, and share the setting of its start.
-course AS (
-  SELECT drug_period.*, string_agg(finding.name, ';' ORDER BY finding.name) AS biomarkers,
-    min(start_date) OVER (PARTITION BY drug_period.person_id ORDER BY start_date RANGE interval '28 days' PRECEDING) AS regimen_start_date
-  FROM drug_period
-  LEFT JOIN finding ON finding.person_id = drug_period.person_id AND finding.first_date <= start_date
-  GROUP BY drug_period.person_id, drug, start_date, end_date, is_given_elsewhere
-),
--- Any other value of a metastasis or a stage becomes the setting, for [settings] in the mapping file.
-unclear_spread AS (
-  SELECT person_id, regimen_start_date,
-    'metastasis or stage IV with the result ' || string_agg(DISTINCT result_name, ' and ' ORDER BY result_name) AS description
-  FROM course
-  JOIN spread_record USING (person_id)
-  WHERE NOT is_dismissed AND fact_date <= regimen_start_date + 30
-  GROUP BY person_id, regimen_start_date
-),
--- The end of an observation period or of a prescription does not show that the patient was alive.
-last_contact AS (
-  SELECT person_id, max(start_date) AS contact_date
-  FROM (SELECT person_id, start_date FROM dose UNION ALL SELECT person_id, visit_start_date FROM visit_occurrence) AS contact
-  WHERE start_date <= current_date
-  GROUP BY person_id
-),
-first_death AS (
-  SELECT person_id, min(death_date) AS death_date FROM death GROUP BY person_id
+used_concept AS (
+  SELECT DISTINCT unnest(ARRAY[concept_id, source_concept_id, value_concept_id, qualifier_concept_id]) AS concept_id
+  FROM (SELECT DISTINCT concept_id, source_concept_id, value_concept_id, qualifier_concept_id FROM record) AS combination
 )
-SELECT person_id AS patient_id,
-  diagnosis.code AS cancer_type,
-  CASE WHEN stage_four_date <= regimen_start_date + 30 THEN 'IV' END AS stage,
-  biomarkers,
-  drug AS regimen,
-  -- The CDM records no intent. A treatment without a sign of advanced disease may be adjuvant, so it must not count.
-  -- A drug that starts before the diagnosis may treat another disease, as methotrexate does in arthritis.
-  CASE WHEN least(CASE WHEN has_no_metastatic_stage THEN diagnosis.first_date END, spread.first_date) <= regimen_start_date + 30
-    THEN 'advanced' ELSE coalesce(unclear_spread.description, 'adjuvant') END AS setting,
-  CASE WHEN is_given_elsewhere THEN 'yes' END AS given_elsewhere,
-  to_char(start_date, 'YYYY-MM-DD') AS start_date,
-  to_char(greatest(start_date, least(end_date, death_date, contact_date)), 'YYYY-MM-DD') AS end_date,
-  to_char(death_date, 'YYYY-MM-DD') AS death_date,
-  to_char(least(contact_date, death_date), 'YYYY-MM-DD') AS last_contact_date
-FROM course
-JOIN diagnosis USING (person_id)
-JOIN last_contact USING (person_id)
-LEFT JOIN spread USING (person_id)
-LEFT JOIN unclear_spread USING (person_id, regimen_start_date)
-LEFT JOIN first_death USING (person_id)
-WHERE course.start_date <= current_date
-ORDER BY person_id, course.start_date, drug
+SELECT record.*, NULL AS concept_name, NULL AS vocabulary_id, NULL AS concept_class_id, NULL AS concept_code, NULL AS icd_categories, NULL AS traits
+FROM record
+UNION ALL
+SELECT 'concept', NULL, concept_id, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL,
+  concept_name, vocabulary_id, concept_class_id, concept_code, categories, traits
+FROM used_concept
+JOIN concept USING (concept_id)
+LEFT JOIN icd_range USING (concept_id)
+LEFT JOIN (SELECT concept_id, string_agg(trait, ' ' ORDER BY trait) AS traits FROM trait JOIN used_concept USING (concept_id) GROUP BY 1) AS listed
+  USING (concept_id)
+UNION ALL
+SELECT 'absent_table', NULL, NULL, NULL, NULL, NULL, name, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL
+FROM unnest(ARRAY['episode', 'procedure_occurrence']) AS name
+WHERE to_regclass(name) IS NULL
+ORDER BY 2 NULLS FIRST, 10, 1, 3, 4, 5, 6, 7, 8, 9
 ) TO STDOUT WITH (FORMAT csv, HEADER);

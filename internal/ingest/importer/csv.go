@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/omop"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -32,6 +33,18 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 	head, err := buffered.Peek(readBufferSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
+	}
+	if bytes.HasPrefix(head, []byte(omop.HeaderPrefix)) {
+		reader := csv.NewReader(buffered)
+		reader.ReuseRecord = true
+		return readOMOP(func() ([]string, error) {
+			limited.N = MaxRowSize + readBufferSize
+			fields, err := reader.Read()
+			if limited.N == 0 {
+				return nil, fmt.Errorf("a row exceeds the limit of %d MiB", MaxRowSize>>20)
+			}
+			return fields, err
+		}, terms, result)
 	}
 	header, err := findCSVLayout(head, terms)
 	if err != nil {

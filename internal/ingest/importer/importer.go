@@ -19,6 +19,8 @@ const (
 	FormatCSV        = "csv"        // the case file, as CSV or .xlsx: one row per treatment course
 	FormatCBioPortal = "cbioportal" // a study directory
 	FormatFHIR       = "fhir"       // mCODE resources, as a file or a directory of bundles or NDJSON
+	// FormatOMOP is the output of deploy/omop/cases.sql. It is read as FormatCSV, and recognized by its header.
+	FormatOMOP = "omop"
 )
 
 // Options is the argument of Read.
@@ -49,7 +51,10 @@ func Read(path string, options Options) (*Result, error) {
 		therapyMasks: map[string]uint64{}, today: timeline.NewCalendarDay(time.Now())}
 	result.HasMappingEntries = options.MappingFile != "" && !mapping.IsUnansweredReviewFile(options.MappingFile)
 	result.Review.IsAnswered = terms.IsDeclaredUnknown
-	if result.Format == "" {
+	switch result.Format {
+	case FormatOMOP:
+		result.Format = FormatCSV
+	case "":
 		result.Format = selectFormat(path, info.IsDir())
 	}
 	files := &inputFiles{onProgress: options.OnProgress}

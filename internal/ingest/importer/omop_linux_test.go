@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,80 +61,54 @@ func runProgram(t *testing.T, command *exec.Cmd) string {
 	return string(output)
 }
 
-func TestOMOPQueryYieldsACaseFile(t *testing.T) {
+// TestOMOPDatabaseGivesItsCourses loads each file of testdata over the one before. Its comments describe the patients.
+func TestOMOPDatabaseGivesItsCourses(t *testing.T) {
 	newClient := startPostgreSQL(t)
 	require.ErrorContains(t, newClient("-f", omopQueryPath).Run(), "exit status 3") // The tables are missing.
-	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql"))
-	text := runProgram(t, newClient("-f", omopQueryPath))
-	require.Equal(t, text, `patient_id,cancer_type,stage,biomarkers,regimen,setting,given_elsewhere,start_date,end_date,death_date,last_contact_date
-1,8140/3-C34.1,IV,KRAS:G12C,carboplatin,advanced,,2020-02-01,2020-05-16,2021-03-01,2021-03-01
-1,8140/3-C34.1,IV,KRAS:G12C,pemetrexed,advanced,,2020-02-01,2020-05-16,2021-03-01,2021-03-01
-1,8140/3-C34.1,IV,BRAF:V600E;KRAS:G12C,docetaxel,advanced,,2020-10-01,2020-10-01,2021-03-01,2021-03-01
-2,C61,,,docetaxel,adjuvant,,2019-02-01,2019-05-01,,2023-01-01
-2,C61,,PGR (progesterone receptor) gene variant measurement,docetaxel,advanced,,2021-01-15,2021-04-01,,2023-01-01
-3,,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
-4,9680/3-C77.9,,,docetaxel,adjuvant,,2015-01-01,2015-02-01,,2023-01-01
-4,9680/3-C77.9,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
-7,,,,carboplatin,advanced,,2020-02-01,2020-02-01,,2023-01-01
-`)
-	result, err := readFiles(t, map[string]string{"cases.csv": text}, "cases.csv", "")
-	requireRegimens(t, result, err, "LUAD IV/1 carboplatin+pemetrexed ?SS [KRAS:G12C]", "LUAD IV/2 docetaxel ?FF [BRAF:V600E KRAS:G12C]",
-		"PROSTATE /1 docetaxel ?SS []", "DLBCLNOS /1 carboplatin ?SS []")
-	require.NoError(t, result.CheckImportable())
-	require.Equal(t, len(result.ReviewEntries), 2) // C61 and the result of PGR
+	var files map[string]string
+	var result *Result
+	for _, name := range []string{"omop", "omop_conventions", "omop_values", "omop_account"} {
+		runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/"+name+".sql"))
+		files = map[string]string{"cases.csv": runProgram(t, newClient("-f", omopQueryPath))}
+		result = require.Value(readFiles(t, files, "cases.csv", ""))
+		require.NoError(t, result.CheckImportable())
+		require.Equal(t, formatOMOPResult(result), string(require.Value(os.ReadFile("testdata/"+name+".expected.txt"))))
+		require.Equal(t, strings.Contains(fmt.Sprint(result.Notes), "lacks the table episode"), name != "omop_account")
+	}
+	// Every treated patient is counted, or has a reason.
+	require.Equal(t, result.PatientCount+len(result.UncountedPatientIDs), 34)
+	for _, reason := range []string{"no certain diagnosis", "the cancer type is unresolved", "so it can be adjuvant"} {
+		if !strings.Contains(fmt.Sprint(result.Dropped), reason) {
+			t.Errorf("got the dropped rows %v, expected the reason %q", result.Dropped, reason)
+		}
+	}
+	reviewed := formatOMOPResult(require.Value(readFiles(t, files, "cases.csv", `
+calls = {"condition_status: Preliminary diagnosis" = "present", "qualifier: Possible" = "ignore"}
+codes = {"Disease suspected: *" = "ignore", P = "ignore", "V: 2" = "death"}
+diagnoses = {2 = "LUSC", C34 = "unknown", "C34.1" = "unknown", "C56.9" = "unknown"}
+drugs = {"Protocol 7" = "docetaxel", XY-123 = "other", "trastuzumab batch b" = "trastuzumab deruxtecan"}`)))
+	for _, line := range []string{
+		"2 LUAD /1 carboplatin -SS", "12 LUSC /1 carboplatin -SS", "19 LUAD /1 carboplatin -FS",
+		"21 LUAD /1 trastuzumab deruxtecan -SS", "28 LUAD /1 carboplatin -SS", "34 LUAD /1 carboplatin -SF",
+	} {
+		if !slices.Contains(strings.Split(reviewed, "\n"), line) || strings.Contains(reviewed, "\n[") {
+			t.Fatalf("after the review, got\n%sexpected the course %q and no review item", reviewed, line)
+		}
+	}
 }
 
-func TestOMOPQueryFollowsTheVocabularies(t *testing.T) {
-	newClient := startPostgreSQL(t)
-	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-f", "testdata/omop_conventions.sql"))
-	text := runProgram(t, newClient("-f", omopQueryPath))
-	_, rows, _ := strings.Cut(strings.NewReplacer(",8140/3-C34.1,", " ", ",,2023-01-01", "").Replace(text), "\n")
-	require.Equal(t, rows, `1 ,,carboplatin,advanced,,2020-02-01,2020-02-01
-2 ,,carboplatin,advanced,,2020-02-01,2020-02-01
-3 ,,carboplatin,advanced,,2020-02-01,2020-02-01
-4 ,,carboplatin,adjuvant,,2020-02-01,2020-02-01
-5 ,,carboplatin,adjuvant,,2020-02-01,2020-02-01
-5 ,,pemetrexed,adjuvant,,2020-02-22,2020-02-22
-6 ,,fam-trastuzumab deruxtecan-nxki,advanced,,2020-02-01,2020-02-01
-7 ,,fam-trastuzumab deruxtecan-nxki,advanced,,2020-02-01,2020-02-01
-8 ,,trastuzumab,advanced,,2020-02-01,2020-02-01
-9 ,,carboplatin,advanced,,2020-02-01,2020-02-01
-10 ,,carboplatin,advanced,yes,2020-02-01,2020-02-01
-11 ,,erlotinib,advanced,,2020-02-01,2020-02-01
-12 ,,erlotinib,advanced,,2020-02-01,2020-05-10
-13 ,,trifluridine-tipiracil,advanced,,2020-02-01,2020-02-01
-14 ,BRAF protein: Substitution in position 600 of V replaced by E measurement with the result Indeterminate;KRAS:G12C,carboplatin,advanced,,2020-02-01,2020-02-01
-`)
-	result := require.Value(readFiles(t, map[string]string{"cases.csv": text}, "cases.csv", ""))
-	require.Equal(t, fmt.Sprint(result.Courses[len(result.Courses)-1].Biomarkers, len(result.ReviewEntries)), "[KRAS:G12C] 1")
-}
-
-func TestOMOPQueryReadsRefillsAndValues(t *testing.T) {
-	newClient := startPostgreSQL(t)
-	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-f", "testdata/omop_conventions.sql", "-f", "testdata/omop_values.sql"))
-	_, rows, _ := strings.Cut(strings.NewReplacer(",8140/3-C34.1,,,", " ", ",,2023-01-01", "").Replace(runProgram(t, newClient("-f", omopQueryPath))), "\n")
-	require.Equal(t, rows, `1 erlotinib,advanced,,2020-02-01,2020-07-25
-1 erlotinib,advanced,,2022-02-01,2022-05-03
-2 erlotinib,advanced,,2020-02-01,2020-02-01
-2 erlotinib,advanced,,2020-07-25,2020-07-25
-3 erlotinib,advanced,,2020-02-01,2020-02-01
-3 carboplatin,advanced,,2020-04-01,2020-04-01
-3 erlotinib,advanced,,2020-07-25,2020-07-25
-4 erlotinib,advanced,,2020-02-01,2020-07-25
-4 erlotinib,advanced,,2022-02-01,2022-02-01
-4 erlotinib,advanced,,2022-05-03,2022-05-03
-5 trastuzumab,advanced,,2020-02-01,2020-02-01
-5 erlotinib,advanced,,2021-02-01,2021-12-01
-5 leuprolide,advanced,,2021-02-01,2021-02-01
-5 leuprolide,advanced,,2021-08-02,2021-08-02
-6 carboplatin,adjuvant,,2020-02-01,2020-02-01
-6 erlotinib,adjuvant,,2021-02-01,2021-02-01
-6 erlotinib,adjuvant,,2021-12-01,2021-12-01
-7 carboplatin,adjuvant,,2020-02-01,2020-02-01
-7 erlotinib,adjuvant,,2021-02-01,2021-02-01
-7 carboplatin,adjuvant,,2021-05-01,2021-05-01
-7 erlotinib,adjuvant,,2021-12-01,2021-12-01
-8 carboplatin,adjuvant,,2020-02-01,2020-02-01
-8 carboplatin,metastasis or stage IV with the result Multiple and See report,,2021-02-01,2021-02-01
-`)
+// formatOMOPResult returns a line for each course, and then one for each review item.
+func formatOMOPResult(result *Result) (text string) {
+	for index, outcomes := range strings.Fields(formatOutcomes(result)) {
+		c := result.Courses[index]
+		text += fmt.Sprintf("%s %s %s/%d %s %s", c.PatientID, c.CancerType, c.Stage, c.Line, strings.Join(c.Drugs, "+"), outcomes)
+		if len(c.Biomarkers) > 0 || c.ECOG != "" {
+			text += fmt.Sprint(" ", c.Biomarkers, c.ECOG)
+		}
+		text += "\n"
+	}
+	for _, entry := range result.ReviewEntries {
+		text += fmt.Sprintf("[%s] %s\n", entry.Table, entry.Key)
+	}
+	return text
 }

@@ -27,7 +27,7 @@ INSERT INTO concept VALUES
   (50, 'Positive', 'SNOMED', '', ''), (51, 'Negative', 'SNOMED', '', ''), (52, 'Topical', 'SNOMED', '', '');
 INSERT INTO concept_ancestor SELECT concept_id, concept_id FROM concept;
 INSERT INTO concept_ancestor VALUES (1, 10), (1, 11), (1, 12), (1, 13), (1, 14), (10, 14);
-INSERT INTO visit_occurrence SELECT generate_series(1, 7), '2023-01-01';
+INSERT INTO visit_occurrence SELECT generate_series(2, 7), '2023-01-01';
 
 -- Patient 1 has six cycles of a doublet, a second line after 8 months, and dies 5 months later. A cream treats a skin carcinoma.
 INSERT INTO condition_occurrence VALUES (1, 20, 0, '2020-01-01'), (1, 0, 21, '2020-02-01'), (1, 0, 24, '2020-03-01');
