@@ -167,3 +167,23 @@ func TestTherapyCSVHasTheNotesAndTheIncompletenessOfAConsultation(t *testing.T) 
 		}
 	}
 }
+
+func TestTherapyCSVHasBothColumnsAndNoRateOfASmallCount(t *testing.T) {
+	few := client.Column{Figures: client.Figures{ResponseRate: 0.77, PatientCount: 5, CountOnly: true}}
+	many := client.Column{Figures: client.Figures{ResponseRate: 0.6, PatientCount: 85}, MedianMonths: 8}
+	document := require.Value(json.Marshal(client.Answer{
+		Headline: "No therapy is shown to be better.", Options: []string{"alpha"}, Strata: []client.Stratum{{}},
+		Unranked: []client.RankedTherapy{
+			{Therapy: "alpha", ResponseRate: 0.6, Basis: "in_line", WithFinding: &few, InLine: &many},
+			{Therapy: "beta", ResponseRate: 0.77, CountOnly: true, Basis: "with_finding", WithFinding: &few},
+		},
+	}))
+	built := require.Value(consultation.New(document, func(string) string { return "" }))
+	var table strings.Builder
+	require.NoError(t, writeConsultationTherapyCSV(&table, built))
+	if text := table.String(); strings.Contains(text, "77") || !strings.Contains(text, ",yes,in_line,,5,,0.6,85,8") {
+		t.Errorf("the table is:\n%s", text)
+	}
+	const options = "alpha: with this finding ~5 patients, and in all possible lines 60% (0-0%), ~85 patients, median 8 mo"
+	require.Equal(t, built.Summary.Options, options)
+}

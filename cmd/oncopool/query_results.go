@@ -30,9 +30,9 @@ func writeResultsJSON(writer io.Writer, results []boardResult) error {
 }
 
 func writeResultsCSV(writer io.Writer, results []boardResult) error {
-	records := [][]string{slices.Concat([]string{"label"}, consultation.SummaryColumns, []string{"error", "not_read", "not_matched", "follow_up"})}
+	records := [][]string{slices.Concat([]string{"label"}, consultation.SummaryColumns, []string{"error", "not_read", "not_matched", "follow_up", "options"})}
 	for _, result := range results {
-		records = append(records, slices.Concat([]string{result.Label}, result.ListCells(), []string{result.Error, result.NotRead, result.NotMatched, result.FollowUp}))
+		records = append(records, slices.Concat([]string{result.Label}, result.ListCells(), []string{result.Error, result.NotRead, result.NotMatched, result.FollowUp, result.Options}))
 	}
 	_, err := io.WriteString(writer, table.FormatCSV(records))
 	return err
@@ -46,7 +46,8 @@ func writeResultsText(writer io.Writer, results []boardResult) error {
 		for _, line := range [][2]string{
 			{"Profile:", result.Profile}, {"Prior:", result.PriorTherapies}, {"Omitted:", result.NotRead},
 			{"Endpoint:", result.Endpoint}, {"Answer:", result.Headline},
-			{"Relaxed:", result.Relaxed}, {"Broader:", result.BroaderHeadline}, {"Figures:", result.Leader}, {"Cautions:", result.Cautions},
+			{"Relaxed:", result.Relaxed}, {"Broader:", result.BroaderHeadline}, {"Figures:", result.Leader},
+			{"Options:", result.Options}, {"Cautions:", result.Cautions},
 			{"Query:", result.QueryID}, {"Later:", result.FollowUp}, {"Error:", result.Error},
 		} {
 			if line[1] != "" {

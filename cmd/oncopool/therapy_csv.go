@@ -16,9 +16,15 @@ const therapyCSVUsage = "print a CSV table with one row per therapy"
 
 var (
 	therapyNumberColumns = []string{"rank", "rate", "lower", "upper", "patient_count", "site_count"}
-	therapyColumns       = slices.Concat(
+	// strataNumberColumns are empty before method version 6.
+	strataNumberColumns = []string{
+		"with_finding_rate", "with_finding_patient_count", "with_finding_median_months",
+		"in_line_rate", "in_line_patient_count", "in_line_median_months",
+	}
+	therapyColumns = slices.Concat(
 		[]string{"label", "query_id", "profile", "relaxed", "endpoint", "status", "therapy", "suggested"}, therapyNumberColumns,
-		[]string{"unranked_reason", "note", "headline", "cautions", "not_matched", "not_read", "follow_up", "error"})
+		[]string{"unranked_reason", "note", "headline", "cautions", "not_matched", "not_read", "follow_up", "error"},
+		[]string{"option", "basis"}, strataNumberColumns)
 )
 
 // writeAnswerTherapyCSV writes the rows of the answer in response. relaxed is "" unless that is a broader one.
@@ -51,7 +57,7 @@ func writeTherapyCSV(writer io.Writer, patients []boardResult) error {
 			records = append(records, record)
 		}
 	}
-	_, err := io.WriteString(writer, table.FormatCSV(records, therapyNumberColumns...))
+	_, err := io.WriteString(writer, table.FormatCSV(records, slices.Concat(therapyNumberColumns, strataNumberColumns)...))
 	return err
 }
 
@@ -65,17 +71,23 @@ func listTherapyRows(built *consultation.Consultation, result *consultation.Resu
 	for _, reason := range view.Reasons {
 		cautions = append(cautions, reason.Text)
 	}
-	formatRate := func(rate float64) string { return strconv.FormatFloat(rate, 'f', -1, 64) }
 	for _, row := range slices.Concat(view.Ranked, view.Unranked) {
-		suggested := "no"
-		if row.IsSuggested {
-			suggested = "yes"
-		}
-		rows = append(rows, map[string]string{
-			"therapy": row.Therapy, "suggested": suggested, "rank": strings.TrimSuffix(row.RankText, "="),
-			"rate": formatRate(row.ResponseRate), "lower": formatRate(row.Lower), "upper": formatRate(row.Upper),
+		cells := map[string]string{
+			"therapy": row.Therapy, "suggested": formatYesOrNo(row.IsSuggested), "rank": strings.TrimSuffix(row.RankText, "="),
 			"patient_count": strconv.Itoa(row.PatientCount), "site_count": strconv.Itoa(row.SiteCount), "unranked_reason": row.Reason, "note": row.Note,
-		})
+		}
+		if !row.CountOnly {
+			cells["rate"] = formatNumber(row.ResponseRate)
+			cells["lower"] = formatNumber(row.Lower)
+			cells["upper"] = formatNumber(row.Upper)
+		}
+		if answer.HasStrata() {
+			cells["option"] = formatYesOrNo(slices.Contains(answer.Options, row.Therapy))
+			cells["basis"] = row.Basis
+			setColumnCells(cells, "with_finding", row.WithFinding)
+			setColumnCells(cells, "in_line", row.InLine)
+		}
+		rows = append(rows, cells)
 	}
 	if len(rows) == 0 {
 		rows = append(rows, map[string]string{})
@@ -86,4 +98,27 @@ func listTherapyRows(built *consultation.Consultation, result *consultation.Resu
 		cells["cautions"], cells["not_matched"] = strings.Join(cautions, " "), strings.Join(view.NotMatched, "; ")
 	}
 	return rows
+}
+
+// setColumnCells sets the cells whose names start with prefix. column can be nil.
+func setColumnCells(cells map[string]string, prefix string, column *client.Column) {
+	if column == nil {
+		return
+	}
+	cells[prefix+"_patient_count"] = strconv.Itoa(column.PatientCount)
+	if !column.CountOnly {
+		cells[prefix+"_rate"] = formatNumber(column.ResponseRate)
+	}
+	if column.MedianMonths > 0 {
+		cells[prefix+"_median_months"] = formatNumber(column.MedianMonths)
+	}
+}
+
+func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+func formatYesOrNo(isTrue bool) string {
+	if isTrue {
+		return "yes"
+	}
+	return "no"
 }

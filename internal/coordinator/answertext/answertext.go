@@ -31,6 +31,10 @@ const RetryAdvice = "Ask again once the sites are back."
 // WriteView is Write with the given view of answer. retryAdvice, which may be empty, replaces RetryAdvice.
 func WriteView(writer io.Writer, answer *client.Answer, view *AnswerView, retryAdvice string) error {
 	text := &bytes.Buffer{}
+	if view.Brief != nil {
+		writeBrief(text, answer, view, retryAdvice)
+		return WritePrintable(writer, text)
+	}
 	fmt.Fprintf(text, "Query:    %s (%s)\nProfile:  %s\n", answer.QueryID, answer.CreatedAt.Format(time.RFC3339), answer.Profile)
 	writeNotMatched := func(label, statements string) {
 		if statements != "" {

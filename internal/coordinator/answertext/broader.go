@@ -14,7 +14,7 @@ import (
 // NeedsBroaderProfile reports whether a broader profile may get the suggestion that answer lacks.
 // A spent budget depends on the profile, but an outage does not.
 func NeedsBroaderProfile(answer *client.Answer) bool {
-	if lacksEndpoint(answer) {
+	if lacksEndpoint(answer) || answer.HasStrata() {
 		return false
 	}
 	hasReason := func(reason string) bool { return slices.Contains(answer.Reasons, reason) }

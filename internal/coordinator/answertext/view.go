@@ -28,6 +28,8 @@ type AnswerView struct {
 	UnheardSites []ViewSiteGroup `json:"unheard_sites" doc:"The groups that may hold matching cases come first."`
 	CanRetry     bool            `json:"can_retry" doc:"Whether the same profile may get a suggestion later."`
 	CanBroaden   bool            `json:"can_broaden" doc:"Whether a broader profile may get a suggestion now."`
+
+	Brief *Brief `json:"brief,omitempty" doc:"Present for an answer with strata. Its caveats then have at most 40 words, and its warnings are details."`
 }
 
 // ViewReason explains one of an answer's reasons.
@@ -41,7 +43,7 @@ type ViewRow struct {
 	client.RankedTherapy
 	RankText     string `json:"rank_text" doc:"1= for each member of a leading set of several; empty for an unranked therapy."`
 	IsSuggested  bool   `json:"is_suggested" doc:"Whether the therapy is in the leading set."`
-	RateText     string `json:"rate_text"`
+	RateText     string `json:"rate_text" doc:"Has no number if count_only is set."`
 	IntervalText string `json:"interval_text"`
 	// CombinationText is empty in method version 1.
 	CombinationText string `json:"combination_text"`
@@ -92,6 +94,9 @@ func NewView(answer *client.Answer) *AnswerView {
 	if answer.HasOffset() {
 		view.Notes = append(view.Notes, client.OffsetNotice)
 	}
+	if answer.HasStrata() {
+		view.setBrief(answer)
+	}
 	return view
 }
 
@@ -102,6 +107,8 @@ func explainReason(answer *client.Answer, reason string) string {
 	switch {
 	case isShortage && lacksEndpoint(answer):
 		return "Too few sites record this endpoint."
+	case reason == "budget_exhausted" && answer.HasStrata():
+		return splitSentences(reasonExplanations[reason])[0]
 	case reason == "no_clear_benefit" && answer.LeadingSet != nil:
 		return "The figures support no suggestion for this patient."
 	}
@@ -158,6 +165,10 @@ func listRows(answer *client.Answer, therapies []client.RankedTherapy) []ViewRow
 	rows := make([]ViewRow, len(therapies))
 	for index, therapy := range therapies {
 		row := ViewRow{RankedTherapy: therapy, RateText: formatPercent(therapy.ResponseRate) + "%", IntervalText: formatPercent(therapy.Lower) + "-" + formatPercent(therapy.Upper) + "%"}
+		if therapy.CountOnly {
+			row.RateText = "too few"
+			row.IntervalText = ""
+		}
 		if !isVersion1(answer) {
 			row.CombinationText = formatPercent(therapy.CombinationShare) + "%"
 		} else if slices.Contains(answer.Profile.PriorTherapies, therapy.Therapy) {

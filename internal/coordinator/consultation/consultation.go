@@ -68,12 +68,13 @@ type Origin struct {
 
 // Result is the evidence for one profile.
 type Result struct {
-	Answer         *client.Answer         `json:"answer"`
-	View           *answertext.AnswerView `json:"view"`
-	CancerTypeName string                 `json:"cancer_type_name,omitempty"`
-	Relaxed        string                 `json:"relaxed,omitempty" doc:"How the profile differs from the exact one."`
-	Endpoints      *answertext.Comparison `json:"endpoints,omitempty"`
-	OtherLevelID   string                 `json:"other_level_id,omitempty" doc:"The saved query of the same patients by drug class, or by regimen if this one is by class."`
+	Answer                *client.Answer         `json:"answer"`
+	View                  *answertext.AnswerView `json:"view"`
+	CancerTypeName        string                 `json:"cancer_type_name,omitempty"`
+	MatchedCancerTypeName string                 `json:"matched_cancer_type_name,omitempty" doc:"That of view.brief.matched."`
+	Relaxed               string                 `json:"relaxed,omitempty" doc:"How the profile differs from the exact one."`
+	Endpoints             *answertext.Comparison `json:"endpoints,omitempty"`
+	OtherLevelID          string                 `json:"other_level_id,omitempty" doc:"The saved query of the same patients by drug class, or by regimen if this one is by class."`
 	// profile is part.profile.
 	profile client.Profile
 	// regimens is nil, or the result by regimen of one by class that has no figures.

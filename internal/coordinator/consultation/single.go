@@ -16,6 +16,9 @@ func New(answerJSON []byte, getCancerTypeName func(code string) string) (*Consul
 	}
 	c := &Consultation{Profile: saved.Profile, Exact: newResult(part{saved, saved.Profile}), Steps: []Step{}, Notes: []string{}}
 	c.Exact.CancerTypeName = getCancerTypeName(saved.Profile.CancerType)
+	if brief := c.Exact.View.Brief; brief != nil {
+		c.Exact.MatchedCancerTypeName = getCancerTypeName(brief.Matched.CancerType)
+	}
 	c.Exact.answerJSON = answerJSON
 	c.CanRetry = c.Exact.View.CanRetry
 	if lacksEndpoint(saved) {

@@ -22,6 +22,7 @@ type Summary struct {
 	Relaxed         string `json:"relaxed"`
 	BroaderHeadline string `json:"broader_headline"`
 	Leader          string `json:"leader" doc:"The figures of each suggested therapy, from the broader answer if there is one."`
+	Options         string `json:"options,omitempty" doc:"The figures of each option that is not suggested. From method version 6 on."`
 	Cautions        string `json:"cautions" doc:"That answer's caveats, reasons and warnings, a disagreement of the endpoints, and the notes."`
 	QueryID         string `json:"query_id"`
 	NotMatched      string `json:"not_matched" doc:"The statements that selected no patients, from the broader answer if there is one."`
@@ -56,6 +57,10 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 	if c.Broader != nil {
 		summary.BroaderHeadline = view.Headline
 	}
+	if view.Brief != nil {
+		c.summarizeBrief(&summary)
+		return summary
+	}
 	var figures []string
 	for _, row := range view.Ranked {
 		if row.IsSuggested {
@@ -78,9 +83,35 @@ func (c *Consultation) buildSummary(queryID string) Summary {
 	return summary
 }
 
+// summarizeBrief completes the summary of an answer with strata. Its cautions are those that the page shows at once.
+func (c *Consultation) summarizeBrief(summary *Summary) {
+	view := c.Exact.View
+	cautions := slices.Concat(view.Caveats, view.Brief.FurtherCaveats)
+	var leaders, options []string
+	for _, row := range view.Brief.Rows {
+		if row.IsSuggested {
+			leaders = append(leaders, view.Brief.FormatFigures(row))
+		} else if row.IsOption {
+			options = append(options, view.Brief.FormatFigures(row))
+		}
+		cautions = append(cautions, row.Note)
+	}
+	if view.CanRetry {
+		cautions = append(cautions, c.getRetryAdvice())
+	}
+	cautions = append(cautions, view.Brief.NextStep)
+	summary.Leader = strings.Join(leaders, "; ")
+	summary.Options = strings.Join(options, "; ")
+	summary.NotMatched = strings.Join(view.NotMatched, "; ")
+	summary.Cautions = strings.Join(slices.DeleteFunc(cautions, func(text string) bool { return text == "" }), " ")
+}
+
 // ListCautions returns the sentences that qualify result, which is c.Exact or c.Broader. Every table of a consultation shows them.
 func (c *Consultation) ListCautions(result *Result) []string {
 	cautions := slices.Clone(result.View.Caveats)
+	if brief := result.View.Brief; brief != nil {
+		cautions = append(cautions, brief.FurtherCaveats...)
+	}
 	if advice := c.getRetryAdvice(); result.View.CanRetry && advice != "" {
 		cautions = append(cautions, advice)
 	}
@@ -114,7 +145,9 @@ func (c *Consultation) getRetryAdvice() string {
 		case client.FollowUpPending, client.FollowUpChanged:
 			return ""
 		case client.FollowUpUnchanged:
-			advice = "A follow-up is not broadened, so asking again may find more."
+			if !c.Exact.Answer.HasStrata() {
+				advice = "A follow-up is not broadened, so asking again may find more."
+			}
 		}
 	}
 	return advice
