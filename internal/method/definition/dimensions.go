@@ -56,11 +56,9 @@ func (d *Definition) suggestDrugs(text string) []string {
 
 // listAnticancerDrugs returns the distinct drugs of a therapy, drug or regimen, or nil if text is unknown.
 func (d *Definition) listAnticancerDrugs(text string) (drugs []drug.Drug) {
-	for _, mention := range drug.ResolveRegimen(d.GetOriginalName(cmp.Or(d.findTherapy(text), text)), nil) {
-		for _, given := range mention.Drugs {
-			if !given.IsSupportive() && !slices.Contains(drugs, given) {
-				drugs = append(drugs, given)
-			}
+	for _, given := range resolveDrugs(d.GetOriginalName(cmp.Or(d.findTherapy(text), text))) {
+		if !given.IsSupportive() && !slices.Contains(drugs, given) {
+			drugs = append(drugs, given)
 		}
 	}
 	return drugs

@@ -246,12 +246,35 @@ func (d *Definition) completeAbbreviation(text string) (completed []drug.Drug) {
 	return completed
 }
 
-// resolveDrugs returns the drugs of drug.ResolveRegimen.
+// openTaxanePattern matches the acronyms whose T stands for paclitaxel in some hospitals, and for docetaxel in others.
+var openTaxanePattern = lazyregexp.New(`(?i)\b(?:THP|(?:dd)?(?:AC|F?EC)\W?T(?:HP?)?)\b`)
+
+// resolveDrugs returns the drugs of drug.ResolveRegimen, with the class in place of a taxane that the dictionary
+// only assumes for an acronym. Beside a named taxane, the class then stands for that drug.
 func resolveDrugs(text string) (drugs []drug.Drug) {
 	for _, mention := range drug.ResolveRegimen(text, nil) {
-		drugs = append(drugs, mention.Drugs...)
+		isAssumed := len(mention.Drugs) > 1 && slices.ContainsFunc(mention.Drugs, isTaxane) && assumesTaxane(text, mention)
+		for _, given := range mention.Drugs {
+			if isAssumed && isTaxane(given) {
+				given = drug.Drug{Name: given.Class, Class: given.Class}
+			}
+			drugs = append(drugs, given)
+		}
 	}
 	return drugs
+}
+
+func isTaxane(d drug.Drug) bool { return d.Class == "taxane" }
+
+// assumesTaxane reports whether the item of text with acronym leaves the taxane open, or names one itself.
+func assumesTaxane(text string, acronym drug.Mention) bool {
+	isAcronym := func(m drug.Mention) bool { return slices.Equal(m.Drugs, acronym.Drugs) }
+	namesTaxane := func(m drug.Mention) bool { return len(m.Drugs) == 1 && isTaxane(m.Drugs[0]) }
+	return slices.ContainsFunc(drug.SplitRegimen(text), func(item string) bool {
+		mentions := drug.ResolveRegimen(item, nil)
+		isOpen := openTaxanePattern.MatchString(item) || slices.ContainsFunc(mentions, namesTaxane)
+		return isOpen && slices.ContainsFunc(mentions, isAcronym)
+	})
 }
 
 // FindGivenTherapy returns the network therapy that name spells in a regimen, or "". A name that the drug dictionary reads

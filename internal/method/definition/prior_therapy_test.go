@@ -75,3 +75,20 @@ func TestCanonicalFormOfAPartlyNamedHistoryIsStable(t *testing.T) {
 		require.Equal(t, CanBeRecordedAs(byRegimen, byClass) && require.Value(definition.NormalizeProfile(byClass, nil)).Equal(byClass), true)
 	}
 }
+
+func TestAcronymAssumesNoTaxane(t *testing.T) {
+	for text, expected := range map[string]string{
+		"THP":                     "her2_therapy pertuzumab taxane trastuzumab",
+		"weekly paclitaxel THP":   "her2_therapy paclitaxel pertuzumab taxane trastuzumab",
+		"THP with nab-paclitaxel": "her2_therapy nab-paclitaxel pertuzumab taxane trastuzumab",
+		"TCH":                     "carboplatin docetaxel her2_therapy platinum taxane trastuzumab",
+		"weekly paclitaxel TCH":   "carboplatin her2_therapy paclitaxel platinum taxane trastuzumab",
+		"TCH, paclitaxel":         "carboplatin docetaxel her2_therapy paclitaxel platinum taxane trastuzumab",
+		"ddAC-T":                  "cyclophosphamide doxorubicin taxane",
+	} {
+		p := require.Value(DefaultDefinition().NormalizeProfile(newReport("IDC", "", 2, text), nil))
+		if actual := strings.Join(p.PriorTherapies, " "); actual != expected {
+			t.Errorf("%q gives %q, expected %q", text, actual, expected)
+		}
+	}
+}

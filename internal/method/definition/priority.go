@@ -113,7 +113,7 @@ func (d *Definition) resolvePartialNegatives(p profile.Profile) profile.Profile 
 		isNegativeTarget := func(b profile.Biomarker) bool { return !b.IsAlteration() && therapy.IsTargetNamedBy(b) }
 		getStanding := func(candidate profile.Profile) eligibility.Standing {
 			candidate.PriorTherapies = nil
-			return eligibility.AssessTherapies(candidate, d.Therapies[index:index+1])[0].Standing
+			return eligibility.AssessDrugs(candidate, d.Therapies[index:index+1])[0].Standing
 		}
 		if !slices.ContainsFunc(p.Biomarkers, isNegativeTarget) || getStanding(p) != eligibility.StandingOtherVariant {
 			continue

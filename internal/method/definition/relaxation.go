@@ -183,7 +183,7 @@ func (d *Definition) relaxSecondFinding(p *profile.Profile) []string {
 	}
 	change := moveToContext(&relaxed, sorted[1])
 	var hasTargeted bool
-	for _, assessment := range eligibility.AssessTherapies(relaxed, d.Therapies) {
+	for _, assessment := range eligibility.AssessDrugs(relaxed, d.Therapies) {
 		if !assessment.Standing.IsRankable() && profile.SplitBiomarker(assessment.RequiredFor).Matches(sorted[1]) {
 			return nil
 		}

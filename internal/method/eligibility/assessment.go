@@ -62,14 +62,15 @@ type Assessment struct {
 	// IsTargetPresumed reports that UnstatedFinding is altered in most tumors of the cancer type.
 	// It is for method version 3, whose packets do not report the courses that the target rule excludes.
 	IsTargetPresumed bool
-	// UnconfirmedFinding is empty, or a result that the therapy needs and the profile does not state. The query escalates if the therapy leads.
+	// UnconfirmedFinding is empty, or a result or another fact that the therapy needs and the profile does not state.
+	// The therapy is then an option under that condition, and nothing is suggested if it leads.
 	UnconfirmedFinding string
 	// Objection is empty, or a clause that says why the therapy's results do not describe the patient. The query escalates if the therapy leads.
 	Objection string
 	// ObjectionPartners is 0 unless Objection concerns only the courses with certain partners. It then
 	// has the bit 1<<index of each of them. The therapy's own bit stands for any other drug.
 	ObjectionPartners uint64
-	// IsAvoidable reports that Objection rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
+	// IsAvoidable reports that UnconfirmedFinding rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
 	IsAvoidable bool
 	// Caution is empty, or sentences that must accompany a suggestion of the therapy.
 	Caution string
@@ -81,9 +82,16 @@ func (a *Assessment) canRank() bool { return a.Standing.IsRankable() || a.IsMajo
 // FormatObjection returns "", or the clause that follows "NAME leads, but" in an escalation.
 func (a *Assessment) FormatObjection() string {
 	if a.UnconfirmedFinding != "" {
-		return "needs " + a.UnconfirmedFinding + ", and the profile does not state that result"
+		return "needs " + a.UnconfirmedFinding + ", which the profile does not state"
 	}
 	return a.Objection
+}
+
+func (a *Assessment) addCondition(condition string) {
+	if a.UnconfirmedFinding != "" {
+		condition = a.UnconfirmedFinding + " and " + condition
+	}
+	a.UnconfirmedFinding = condition
 }
 
 func (a *Assessment) appendNote(sentence string) {
@@ -99,7 +107,15 @@ func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 	if !p.IsRegimenLevel() {
 		restrictHiddenRegimens(assessments, therapies, subject)
 	}
+	applyIndications(assessments, evaluations, subject)
 	setCautions(assessments, evaluations, subject)
+	return assessments
+}
+
+// AssessDrugs is AssessTherapies without the indications, the cautions and the objections to hidden regimens.
+// The choice of the matched findings reads it, because saved consultations depend on that choice.
+func AssessDrugs(p profile.Profile, therapies []Therapy) []Assessment {
+	assessments, _ := assessOwnDrugs(newPatient(p, therapies), therapies)
 	return assessments
 }
 
@@ -126,7 +142,7 @@ func assessOwnDrugs(subject *patient, therapies []Therapy) ([]Assessment, [][]ev
 	return assessments, evaluations
 }
 
-// compareDoubtfulFailures gives an objection to each therapy that has failed under only one reading of the prior therapies.
+// compareDoubtfulFailures gives an objection or a condition to each therapy that has failed under only one reading of the prior therapies.
 // If it were unranked, a worse therapy could be suggested under the other reading. A backbone stays failed, so that it blocks no partner.
 func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluation, p *patient) {
 	lenient := p.excuseDoubtfulFailures()
@@ -142,7 +158,12 @@ func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluatio
 		if assessment := assessRegimen(components); assessment.Standing.IsRankable() {
 			doubtful := p.findDoubtfulFailure(therapy)
 			assessment.IsAvoidable = doubtful.isAdjuvant && (assessment.Standing != StandingTargeted || addsToRequiredRow(therapy, p, assessments))
-			assessment.Objection, assessment.RequiredFor = cmp.Or(doubtful.doubt, describeUnnamedDrug(doubtful.Name)), ""
+			assessment.RequiredFor = ""
+			if doubtful.isAdjuvant {
+				assessment.addCondition(doubtful.doubt)
+			} else {
+				assessment.Objection = cmp.Or(doubtful.doubt, describeUnnamedDrug(doubtful.Name))
+			}
 			assessment.Note = "A prior therapy may rule it out."
 			assessments[index], evaluations[index] = assessment, components
 		}

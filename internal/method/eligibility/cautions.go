@@ -16,7 +16,9 @@ func (a *Assessment) appendCaution(sentences string) {
 
 // setCautions applies the caution rules to the therapies that can be ranked, and repeats each caution in its row's note.
 func setCautions(assessments []Assessment, evaluations [][]evaluation, p *patient) {
-	rules := slices.DeleteFunc(slices.Clone(loadRules().Cautions), func(r *rule) bool { return !r.appliesTo(p) })
+	rules := slices.DeleteFunc(slices.Clone(loadRules().Cautions), func(r *rule) bool {
+		return !r.appliesTo(p) || len(r.After) > 0 && !p.canHaveHad(r.After)
+	})
 	for index, components := range evaluations {
 		assessment, therapy := &assessments[index], components[0].therapy
 		if !assessment.canRank() {

@@ -83,6 +83,11 @@ func (e *evaluation) assessUnmatchedTarget(genes []string, isStandard bool) Asse
 	if criterion, isFound := e.findUntargeted(e.patient.Biomarkers, genes); isFound {
 		return newAssessment(StandingEligible, "Its results are of patients with %s, who need not have a targeted variant.", criterion)
 	}
+	// Only patients with the target receive the component among those with the normal result that includes it,
+	// as with HER2-low among the HER2-negative ones. Most records have only that result.
+	if !e.target.IsAlteration() && e.target.MatchesAny(e.patient.Biomarkers) {
+		return Assessment{Standing: StandingTargeted}
+	}
 	isExcludedBySites := e.isTargetRuleApplied() && overlapsAnyGene(e.target, e.therapy.TargetGenes)
 	if isStandard && (!e.isPreferred || !isExcludedBySites) {
 		return e.describeTargetRule(StandingEligible, genes)

@@ -97,7 +97,7 @@ func getBuiltinComponent(d drug.Drug) component {
 func newComponent(d drug.Drug) component {
 	file, c := loadRules(), component{members: []drug.Drug{d}}
 	if d.IsUnspecified() {
-		rules := slices.DeleteFunc(file.listRules(), func(r *rule) bool { return slices.Contains(file.Failures, r) })
+		rules := slices.DeleteFunc(file.listDrugRules(), func(r *rule) bool { return slices.Contains(file.Failures, r) })
 		for _, member := range drug.ListDrugs() {
 			isNamedBy := func(r *rule) bool {
 				return slices.Contains(r.Drugs, member.Name) || slices.Contains(r.ExceptDrugs, member.Name)

@@ -3,6 +3,7 @@ package eligibility
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/drug"
 )
@@ -61,6 +62,17 @@ func (e *evaluation) restrictMixedRow(assessment *Assessment, available, predict
 	}
 }
 
+// nameSubject replaces the pronoun at the start of note by subject. In another row's note, it would mean that row.
+func nameSubject(note, subject string) string {
+	if predicate, isCut := strings.CutPrefix(note, "It "); isCut {
+		return subject + " " + predicate
+	}
+	if possession, isCut := strings.CutPrefix(note, "Its "); isCut {
+		return subject + "'s " + possession
+	}
+	return note
+}
+
 // cautionAboutOptionalDrugs names each optional drug of the regimen t that has failed, or that a negative predictor bars.
 func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) {
 	for _, optional := range t.loadRegimenRules().optionalComponents {
@@ -70,7 +82,9 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 			predicted, note = e.findMembers(func(member drug.Drug) bool { return slices.Contains(p.failures, failure{Drug: member}) }), failedNote
 		}
 		if predicted != 0 {
-			assessment.appendCaution(fmt.Sprintf("Its results include courses with %s, which must be omitted. %s", joinAlternatives(e.listMemberNames(predicted)), note))
+			names := joinAlternatives(e.listMemberNames(predicted))
+			assessment.appendCaution(fmt.Sprintf("Its results include courses with %s, which must be omitted, because %s",
+				names, nameSubject(note, "that drug")))
 		}
 	}
 }
@@ -106,7 +120,8 @@ func restrictHiddenRegimens(assessments []Assessment, therapies []Therapy, p *pa
 			if barredRows := slices.DeleteFunc(listRegimensWith(drugs[0], rows), func(row *Therapy) bool { return !isBarred(row) }); len(barredRows) > 0 {
 				row := barredRows[0]
 				assessment.Objection = "its results can include " + row.Name + ", which this patient cannot have" + regimenAdvice
-				assessment.appendNote("Its results can include " + row.Name + ", which this patient cannot have. " + noteByName[row.Name])
+				assessment.appendNote("Its results can include " + row.Name + ", which this patient cannot have. " +
+					nameSubject(noteByName[row.Name], "That regimen"))
 				// An unconfirmed finding concerns every course. A contraindication holds whatever the counts are, since a site can record a regimen as one class.
 				lacksFailedSlot := func(row *Therapy) bool { return !slices.ContainsFunc(row.listComponents(), p.hasFailedClassOf) }
 				if assessment.UnconfirmedFinding == "" && !slices.ContainsFunc(barredRows, lacksFailedSlot) {

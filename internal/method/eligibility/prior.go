@@ -75,6 +75,7 @@ func namesPrior(names []string, prior drug.Drug) bool {
 type failure struct {
 	drug.Drug
 	// doubt is empty, or the objection against a therapy that only this failure bars, because it need not be one.
+	// With isAdjuvant, it is the condition under which such a therapy is given.
 	doubt string
 	// isAdjuvant reports that doubt is about the time since an adjuvant or neoadjuvant course.
 	isAdjuvant bool
@@ -111,7 +112,7 @@ func (p *patient) listFailures(therapies []Therapy) (failures []failure) {
 			if getSubclass(AdjuvantPrefix+name) != nil {
 				name = AdjuvantPrefix + name
 			}
-			addDrugs(findDrugs(name, nil), "the patient had "+text+", and it is given again only if the tumor returned long enough after that", p.isRetreated)
+			addDrugs(findDrugs(name, nil), "a long enough time between "+text+" and the relapse", p.isRetreated)
 		case setting+" " == SalvagePrefix:
 			addDrugs(findDrugs(name, nil), "", p.isRetreatedAlone)
 		case isUnnamed:

@@ -71,7 +71,7 @@ func IsUnnamedChange(b profile.Biomarker) bool {
 		return f.Gene == b.Gene && f.Variant != "" && f.Variant != "mutation" && b.Implies(f.Biomarker)
 	}
 	return !slices.ContainsFunc(loadRules().Hotspots, namesVariant) &&
-		!slices.ContainsFunc(loadRules().listRules(), func(r *rule) bool { return slices.ContainsFunc(r.Findings, namesVariant) })
+		!slices.ContainsFunc(loadRules().listDrugRules(), func(r *rule) bool { return slices.ContainsFunc(r.Findings, namesVariant) })
 }
 
 // IsDistinctSubtype reports whether cancerType is treated too differently for its parent type to stand in for it.

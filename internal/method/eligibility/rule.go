@@ -26,6 +26,8 @@ type rule struct {
 	Unless           findingSet `toml:"unless"`
 	// IsPretreated is nil, or the required result of patient.isPretreated.
 	IsPretreated *bool `toml:"is_pretreated"`
+	// EarliestLine is 0, or the line from which a patient is within an indication.
+	EarliestLine int `toml:"earliest_line"`
 
 	WaivedPrerequisites findingSet `toml:"waived_prerequisites"`
 	IncludesWiderTypes  bool       `toml:"includes_wider_types"`
@@ -50,8 +52,10 @@ type rule struct {
 	// Tumors describes, in a note, the tumors that the rule is about.
 	Tumors string `toml:"tumors"`
 	// Cause is the clause of an objection, or the predicate of a caution.
-	Cause   string   `toml:"cause"`
-	Sources []string `toml:"sources"`
+	Cause string `toml:"cause"`
+	// Condition is empty, or the result that an indication asks for instead of barring its rows.
+	Condition string   `toml:"condition"`
+	Sources   []string `toml:"sources"`
 
 	// isFromNetwork is set for a rule of a therapies file, in which a gene alone also means further copies and a stain.
 	isFromNetwork bool

@@ -15,8 +15,8 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "14"
+// RulesVersion identifies rules.toml, indications.toml and their evaluation. The packets document records it beside the assessments.
+const RulesVersion = "15"
 
 // FormatRulesVersion returns RulesVersion, followed by "+" and the FilesDigest of therapies if they have one.
 func FormatRulesVersion(therapies []Therapy) string {
@@ -26,10 +26,16 @@ func FormatRulesVersion(therapies []Therapy) string {
 	return RulesVersion + "+" + therapies[0].FilesDigest
 }
 
-//go:embed rules.toml
-var rulesText string
+var (
+	//go:embed rules.toml
+	drugRulesText string
+	//go:embed indications.toml
+	indicationsText string
+)
 
-// ruleFile is the content of rules.toml. docs/clinical-rules.md describes its keys.
+func getRulesText() string { return drugRulesText + indicationsText }
+
+// ruleFile is the content of both files. docs/clinical-rules.md describes its keys.
 type ruleFile struct {
 	UnrelatedClasses []string            `toml:"unrelated_classes"`
 	DefiningClasses  []string            `toml:"defining_classes"`
@@ -55,6 +61,7 @@ type ruleFile struct {
 	Retreatments       []*rule `toml:"retreatment"`
 	Backbones          []*rule `toml:"backbone"`
 	Combinations       []*rule `toml:"combination"`
+	Indications        []*rule `toml:"indication"`
 
 	// pretreatedTerms holds the qualifiers of the fact is_pretreated, and those of Failures.
 	pretreatedTerms []string
@@ -65,7 +72,7 @@ type ruleFile struct {
 // loadRules returns the built-in rules, with each group replaced by its members. The caller must not modify them.
 var loadRules = sync.OnceValue(func() *ruleFile {
 	file := &ruleFile{}
-	if err := toml.NewDecoder(strings.NewReader(rulesText)).DisallowUnknownFields().Decode(file); err != nil {
+	if err := toml.NewDecoder(strings.NewReader(getRulesText())).DisallowUnknownFields().Decode(file); err != nil {
 		panic(fmt.Sprintf("rules.toml: %v", err))
 	}
 	maps.Copy(file.Groups, file.Facts)
@@ -112,7 +119,10 @@ func hasRuleIn(lineage []string, isMatch func(*rule) bool) bool {
 	})
 }
 
-func (f *ruleFile) listRules() []*rule {
+func (f *ruleFile) listRules() []*rule { return append(f.listDrugRules(), f.Indications...) }
+
+// listDrugRules returns the rules that can decide which findings are matched: all but the indications.
+func (f *ruleFile) listDrugRules() []*rule {
 	return slices.Concat(f.Uses, f.ImpliedFindings, f.NegativePredictors, f.RequiredResults, f.Objections, f.Subtypes, f.Equivalents,
 		f.Resistances, f.Orders, f.Retreatments, f.Backbones, f.Combinations, f.Failures, f.Cautions)
 }

@@ -98,7 +98,7 @@ func TestDoubtAboutAnAdjuvantCourseIsAvoidableUnlessItConcernsTheStandard(t *tes
 		{"regimen | COAD | | bevacizumab; VEGFR TKI |", "regorafenib", false},
 	} {
 		actual := assessRow(require.Value(network.NormalizeProfile(parseStatedProfile(test.text), nil)), test.name)
-		if actual.Objection == "" || actual.IsAvoidable != test.isAvoidable {
+		if actual.FormatObjection() == "" || actual.IsAvoidable != test.isAvoidable {
 			t.Errorf("%s: %s is %+v, expected an objection with IsAvoidable = %t", test.text, test.name, actual, test.isAvoidable)
 		}
 	}
@@ -113,7 +113,7 @@ func TestLaterLineStandardIsNamedAsSuchBeforeThoseLines(t *testing.T) {
 }
 
 func TestObjectionToADrugFollowsOneToEveryTherapy(t *testing.T) {
-	p := profile.Profile{CancerType: "IDC", Biomarkers: profile.SplitBiomarkers("ER:positive"), Qualifiers: []string{"adjuvant", "premenopausal"}}
+	p := profile.Profile{CancerType: "IDC", Qualifiers: []string{"adjuvant"}, PriorTherapies: []string{"tamoxifen"}}
 	objection := assessRow(p, "letrozole or anastrozole").Objection
-	require.Equal(t, strings.Contains(objection, "adjuvant treatment") && strings.Contains(objection, "ovarian suppression"), true)
+	require.Equal(t, strings.Contains(objection, "adjuvant treatment") && strings.Contains(objection, "first endocrine therapy"), true)
 }

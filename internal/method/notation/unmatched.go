@@ -26,10 +26,12 @@ const (
 	fractionTerm       = "allele frequency"
 	copyNumberTerm     = "copy number"
 	noMutationTerm     = "absence of a mutation"
-	// The clinical rules read these three.
-	lowStainTerm = "low positive"
-	noT790MTerm  = "absence of t790m"
-	lowCPSTerm   = "cps under 10"
+	// The clinical rules read these.
+	lowStainTerm    = "low positive"
+	noT790MTerm     = "absence of t790m"
+	lowCPSTerm      = "cps under 10"
+	lowTPSTerm      = "tps under 50"
+	noHER2StainTerm = "her2 ihc 0"
 )
 
 var (
@@ -75,7 +77,8 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	for _, c := range conditions {
 		tables.terms[c.term] = true
 	}
-	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm, PoorECOGTerm} {
+	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm,
+		lowTPSTerm, noHER2StainTerm, PoorECOGTerm} {
 		tables.terms[term] = true
 	}
 	for _, dimension := range [...]profile.Dimension{profile.DimensionStage, profile.DimensionLine, profile.DimensionECOG} {
@@ -258,9 +261,7 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 		scanner := tokenizer{vocabulary: v, onPhrase: addPhrase}
 		_ = scanner.scanText(current.text) // it continues after an unknown word, which ParseFindings reports
 		terms = append(terms, listMeasurementTerms(scanner.tokens)...)
-		if statesLowEstrogenReceptor(scanner.tokens) {
-			terms = append(terms, lowStainTerm)
-		}
+		terms = append(terms, listScoreTerms(scanner.tokens)...)
 		if deniesOnlyMutation(scanner.tokens) && profile.MutationClassGenes[scanner.lastGene] {
 			terms = append(terms, noMutationTerm)
 		}
@@ -271,16 +272,28 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 	return terms
 }
 
-// statesLowEstrogenReceptor reports whether the tokens between ER and the next gene give a low level, or 1 to 10% of the cells.
-func statesLowEstrogenReceptor(tokens []token) bool {
-	isAboutReceptor := false
-	return slices.ContainsFunc(tokens, func(t token) bool {
-		if t.kind == geneToken {
-			isAboutReceptor = t.value == "ER"
+// listScoreTerms returns the terms for the scores in tokens that a finding's variant does not tell apart from others:
+// ER in 1 to 10% of the cells, PD-L1 in 1 to 49% of the tumor cells, and HER2 without any staining.
+func listScoreTerms(tokens []token) (terms []string) {
+	var gene, label string
+	for _, t := range tokens {
+		isShare := t.kind == numberToken && t.value == "%" && t.lower >= 1
+		switch {
+		case t.kind == geneToken:
+			gene = t.value
+			label = ""
+		case t.kind == labelToken:
+			label = t.value
+		case gene == "ER" && (isShare && t.upper <= 10 || t.kind == resultToken && t.value == "low"):
+			terms = append(terms, lowStainTerm)
+		case gene == "CD274" && label != "cps" && label != "ic" && t.kind == numberToken && t.lower >= 1 && t.upper < 50 &&
+			(isShare || label == "tps"):
+			terms = append(terms, lowTPSTerm)
+		case gene == "ERBB2" && t.kind == numberToken && t.upper == 0:
+			terms = append(terms, noHER2StainTerm)
 		}
-		isLowShare := t.kind == numberToken && t.value == "%" && t.lower >= 1 && t.upper <= 10
-		return isAboutReceptor && (isLowShare || t.kind == resultToken && t.value == "low")
-	})
+	}
+	return terms
 }
 
 var t790m = profile.Biomarker{Gene: "EGFR", Variant: "T790M"}
