@@ -331,7 +331,7 @@ func TestCardSendsWhatARuleReadsOfAResult(t *testing.T) {
 		resources []fhir.Object
 		expected  string
 	}{
-		"triple-negative":   {[]fhir.Object{breast, newTest(9, "ER", "Negative"), newTest(9, "PR", "Negative"), newTest(9, "HER2 IHC", "0")}, "[ER:negative ERBB2:negative] []"},
+		"triple-negative":   {[]fhir.Object{breast, newTest(9, "ER", "Negative"), newTest(9, "PR", "Negative"), newTest(9, "HER2 IHC", "0")}, "[ER:negative ERBB2:negative] [her2 ihc 0]"},
 		"low CPS":           {[]fhir.Object{breast, newTest(9, "PD-L1 CPS", "2")}, "[] [cps under 10]"},
 		"later CPS":         {[]fhir.Object{breast, newTest(90, "PD-L1 CPS", "2"), newTest(9, "PD-L1 CPS", "20")}, "[] []"},
 		"absent resistance": {[]fhir.Object{lungCancer, erlotinib, newTest(9, "EGFR T790M", "Not detected")}, "[] [absence of t790m]"},
