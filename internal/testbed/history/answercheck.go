@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // The documented limits, repeated here so that a change in the product fails the check.
@@ -95,15 +97,14 @@ func (a *Answer) hasValidLeadingSet() bool {
 // checkTrueCoverage checks that coverage.evidence does not exceed the heard share of the patients in the case files.
 // A site with several possible packets counts with the one that favors the answer.
 func (c *checker) checkTrueCoverage(answer *Answer) {
-	expected := c.truth.profiles[answer.Profile.Key()]
 	heardCount, unheardCount := c.truth.countMostIncluded(answer), 0
 	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
 		if absent.Reason != reasonDuplicate {
-			unheardCount += c.truth.countFewestPatients(expected, absent.Site)
+			unheardCount += c.truth.countFewestWithFindings(answer, absent.Site)
 		}
 	}
 	for _, site := range answer.Abstained {
-		unheardCount += c.truth.countFewestPatients(expected, site)
+		unheardCount += c.truth.countFewestWithFindings(answer, site)
 	}
 	if answer.Coverage.Evidence*float64(heardCount+unheardCount) > float64(heardCount)+1e-6 {
 		c.violations.Addf(PromiseCoverage, answer.QueryID, "coverage.evidence is %v, but the case files have %d heard and %d unheard patients",
@@ -114,7 +115,7 @@ func (c *checker) checkTrueCoverage(answer *Answer) {
 // checkRoster compares the answer's site lists with the case files.
 func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 	truth, violations := c.truth, c.violations
-	id, expected := answer.QueryID, truth.profiles[answer.Profile.Key()]
+	id := answer.QueryID
 	for site := range truth.siteIndexes {
 		if listCounts[site] == 0 && c.changes.changeBySite[site] == nil {
 			violations.Addf(PromiseCoverage, id, "enrolled site %s is in no list", site)
@@ -127,8 +128,12 @@ func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 	}
 	truth.checkAbstainingHolders(answer, violations)
 	for _, missing := range answer.Missing {
-		if !missing.MayHoldCases && !truth.isEstimated[missing.Site] && !slices.Contains(truth.getVersions(expected, missing.Site), nil) {
-			violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, answer.Profile.Key())
+		for _, stratum := range answer.listStrata() {
+			key := stratum.Profile.Key()
+			isHolder := !truth.isEstimated[missing.Site] && !slices.Contains(truth.getVersions(truth.profiles[key], missing.Site), nil)
+			if !missing.MayHoldCases && isHolder && stratum.Role != roleOtherEndpoint {
+				violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, key)
+			}
 		}
 	}
 }
@@ -139,13 +144,13 @@ func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte,
 	if digest := sha256.Sum256(packetsJSON); hex.EncodeToString(digest[:]) != answer.PacketsSHA256 || document.QueryID != id {
 		violations.Addf(PromiseSaved, id, "the packets of query %q have digest %x, but the answer has %s", document.QueryID, digest, answer.PacketsSHA256)
 	}
+	if len(answer.Strata) > 0 {
+		checkStrata(answer, document, truth, violations)
+		return
+	}
 	if len(document.Packets) != len(answer.Included) {
 		violations.Addf(PromiseCountedOnce, id, "%d packets for %d included sites", len(document.Packets), len(answer.Included))
 		return
-	}
-	var expected *profileTruth
-	if truth != nil {
-		expected = truth.profiles[answer.Profile.Key()]
 	}
 	checkWithheldBounds(answer, document, truth, violations)
 	hasSections := truth != nil && document.MethodVersion >= sectionsMethodVersion
@@ -157,18 +162,24 @@ func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte,
 			violations.Addf(PromiseCountedOnce, id, "packet %d is from %s version %d, but the answer lists %s version %d",
 				index, packet.Site, packet.EvidenceVersion, included.Site, included.EvidenceVersion)
 		}
-		if packet.PatientCount < packetFloor {
-			violations.Addf(PromiseDisclosure, id, "the packet of %s has %d patients", packet.Site, packet.PatientCount)
-		}
-		if expected == nil || truth.isEstimated[packet.Site] {
-			continue
-		}
-		candidates := truth.listCandidates(expected, packet.Site, packet.EvidenceVersion)
-		if !slices.ContainsFunc(candidates, packet.hasCounts) {
-			violations.Addf(PromiseCountedOnce, id, "the packet of %s version %d for %s has counts %v, but the case files give %v",
-				packet.Site, packet.EvidenceVersion, answer.Profile.Key(), packet.Counts, candidates)
-		} else if err := truth.checkSections(expected, &packet, candidates); err != nil && hasSections {
-			violations.Addf(PromiseCountedOnce, id, "the packet of %s for %s has %v", packet.Site, answer.Profile.Key(), err)
-		}
+		checkPacket(id, answer.Profile, &packet, hasSections, truth, violations)
+	}
+}
+
+// checkPacket compares the packet for matched with the case files, unless truth is nil.
+func checkPacket(id string, matched profile.Profile, packet *Packet, hasSections bool, truth *Truth, violations *Violations) {
+	if packet.PatientCount < packetFloor {
+		violations.Addf(PromiseDisclosure, id, "the packet of %s has %d patients", packet.Site, packet.PatientCount)
+	}
+	if truth == nil || truth.isEstimated[packet.Site] {
+		return
+	}
+	expected := truth.profiles[matched.Key()]
+	candidates := truth.listCandidates(expected, packet.Site, packet.EvidenceVersion)
+	if !slices.ContainsFunc(candidates, packet.hasCounts) {
+		violations.Addf(PromiseCountedOnce, id, "the packet of %s version %d for %s has counts %v, but the case files give %v",
+			packet.Site, packet.EvidenceVersion, matched.Key(), packet.Counts, candidates)
+	} else if err := truth.checkSections(expected, packet, candidates); err != nil && hasSections {
+		violations.Addf(PromiseCountedOnce, id, "the packet of %s for %s has %v", packet.Site, matched.Key(), err)
 	}
 }

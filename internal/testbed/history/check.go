@@ -147,7 +147,11 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 	result := &Result{Violations: NewViolations(), Verdicts: make(map[string]Verdict, len(operationsByID))}
 	c := &checker{options: options, recorder: recorder, participation: &participation{}, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
-		if err := c.computeTruths(ctx, profiles); err != nil {
+		strataProfiles, err := c.readStrataProfiles(ctx, operationsByID)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.computeTruths(ctx, append(profiles, strataProfiles...)); err != nil {
 			return nil, err
 		}
 		result.HasCaseFiles, result.OmittedShare = true, c.estimate.getOmittedShare()
@@ -263,7 +267,7 @@ func (c *checker) listMissingSites(saved *Answer) []MissingSite {
 	for index, absent := range saved.Missing {
 		sites[index].AbsentSite = absent
 		if c.estimate != nil {
-			sites[index].PatientCount = c.estimate.countPatients(c.estimate.profiles[saved.Profile.Key()], absent.Site)
+			sites[index].PatientCount = c.estimate.countLatestWithFindings(saved, absent.Site)
 		}
 	}
 	slices.SortStableFunc(sites, func(a, b MissingSite) int { return cmp.Compare(b.PatientCount, a.PatientCount) })
@@ -298,12 +302,24 @@ func newVerdict(saved *Answer, downSites []string) *Verdict {
 	return verdict
 }
 
+// isSubmissionOf allows for a consultation that has a stated line in place of "after", or classes in place of regimens.
+func (c *checker) isSubmissionOf(saved *Answer, operation *Operation) bool {
+	submitted := operation.Profile
+	if len(saved.Strata) > 0 && c.options.Definition != nil {
+		submitted, _ = c.options.Definition.PlanConsultation(submitted)
+		if !saved.Profile.IsRegimenLevel() {
+			submitted.TherapyLevel = ""
+		}
+	}
+	return submitted.Key() == saved.Profile.Key() && (operation.IsConsultation || len(saved.Strata) == 0)
+}
+
 // checkSubmissions reports whether the answer's profile was submitted under its id. It also
 // checks that no site contributed that was down from the first submission until the answer was seen.
 func (c *checker) checkSubmissions(saved *Answer, operations []*Operation) bool {
 	firstSubmitted, firstSeen := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, operation := range operations {
-		if operation.Kind == Submit && operation.Profile.Key() == saved.Profile.Key() {
+		if operation.Kind == Submit && c.isSubmissionOf(saved, operation) {
 			firstSubmitted = min(firstSubmitted, operation.Start)
 		}
 		if operation.StatusCode == http.StatusOK {

@@ -6,18 +6,19 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // compareWithAllSites sets the fields of verdict that depend on what the missing and the withholding sites would have replied.
 func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSON []byte, downSites []string) error {
-	if len(actual.Missing)+actual.WithheldSiteCount == 0 {
+	if len(actual.Missing)+actual.WithheldSiteCount+len(actual.Strata) == 0 {
 		return nil
 	}
 	packets, err := answer.ParsePackets(packetsJSON)
 	if err != nil {
 		return err
 	}
-	complete, err := t.computeAnswerWithReplies(packets, actual, nil)
+	complete, err := t.computeAnswerWithReplies(packets, nil)
 	if err != nil {
 		return err
 	}
@@ -25,50 +26,56 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 	verdict.IsDifferent = actual.HasFigures() && (actual.Status != complete.Status || !isLeaderSuggested)
 	verdict.HasLostFigures = !actual.HasFigures() && complete.HasFigures()
 	if verdict.IsNeedless {
-		reachable, err := t.computeAnswerWithReplies(packets, actual, downSites)
+		reachable, err := t.computeAnswerWithReplies(packets, downSites)
 		if err != nil {
 			return err
 		}
-		verdict.IsNeedless = reachable.IsSuggestion()
+		verdict.IsNeedless = reachable.IsSuggestion() || len(actual.Options) == 0 && len(reachable.Options) > 0
 	}
 	return nil
 }
 
 // computeAnswerWithReplies returns the answer that packets would have had, under its own method version,
 // if every withholding site, and every missing one outside downSites, had sent the reply of its latest evidence version.
-func (t *Truth) computeAnswerWithReplies(packets *answer.Packets, actual *Answer, downSites []string) (*Answer, error) {
-	expected := t.profiles[actual.Profile.Key()]
-	query := *packets.Inputs
-	query.Sites = slices.Clone(query.Sites)
-	for index := range query.Sites {
-		site := &query.Sites[index]
-		versions := t.getVersions(expected, site.Name)
-		isAdded := site.IsWithheld() || site.State == evidence.Missing && !slices.Contains(downSites, site.Name)
-		if !isAdded || len(versions) == 0 {
-			continue
-		}
-		site.Reply = evidence.Reply{State: evidence.Abstained}
-		switch latest := versions[len(versions)-1]; {
-		case latest == nil:
-		case latest.encoded == nil:
-			site.State, site.Packet = evidence.Included, evidence.Packet{
-				PatientCount: latest.current.PatientCount, Responders: latest.current.Responders, NonResponders: latest.current.NonResponders,
+func (t *Truth) computeAnswerWithReplies(packets *answer.Packets, downSites []string) (*Answer, error) {
+	inputs := packets.Inputs.CloneSites()
+	hasLine := make([]bool, len(inputs.Sites))
+	for _, stratum := range inputs.ListStrata() {
+		expected := t.profiles[stratum.Profile.Key()]
+		for index := range stratum.Sites {
+			site := &stratum.Sites[index]
+			versions := t.getVersions(expected, site.Name)
+			isAdded := site.IsWithheld() || site.State == evidence.Missing && !slices.Contains(downSites, site.Name)
+			if isAdded && len(versions) > 0 {
+				site.Reply = evidence.Reply{State: evidence.Abstained}
+				if latest := versions[len(versions)-1]; latest != nil && (stratum.Role != profile.RoleAnyLine || !hasLine[index]) {
+					if err := latest.decodeReply(&site.Reply, len(inputs.Therapies)); err != nil {
+						return nil, err
+					}
+				}
 			}
-		default:
-			reply, err := evidence.ParseReply(latest.encoded, len(query.Therapies))
-			if err != nil {
-				return nil, err
-			}
-			site.Reply = reply
-			site.Packet.ReleaseID = evidence.ReleaseID{} // The checker's key would give the rates another random offset.
+			hasLine[index] = hasLine[index] || site.State == evidence.Included && stratum.Role.HasFindings()
 		}
 	}
-	record, err := packets.Recompute(&query)
+	record, err := packets.Recompute(inputs)
 	if err != nil {
 		return nil, err
 	}
 	recomputed := &Answer{}
 	return recomputed, json.Unmarshal(record.AnswerJSON(), recomputed)
+}
+
+// decodeReply sets reply to the packet.
+func (p *expectedPacket) decodeReply(reply *evidence.Reply, therapyCount int) (err error) {
+	if p.encoded == nil {
+		*reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{
+			PatientCount: p.current.PatientCount, Responders: p.current.Responders, NonResponders: p.current.NonResponders,
+		}}
+		return nil
+	}
+	*reply, err = evidence.ParseReply(p.encoded, therapyCount)
+	reply.Packet.ReleaseID = evidence.ReleaseID{} // The checker's key would give the rates another random offset.
+	return err
 }
 
 // countPatients returns the patient count of the packet of site's latest evidence version, or 0 if it abstains.
@@ -82,18 +89,18 @@ func (t *Truth) countPatients(expected *profileTruth, site string) int {
 
 // measureOmission sets the fields of verdict that count the patients of the sites that actual lacks.
 func (t *Truth) measureOmission(verdict *Verdict, actual *Answer, downNodes []string) {
-	expected, totalCount, lateCount := t.profiles[actual.Profile.Key()], 0, 0
+	totalCount, lateCount := 0, 0
 	for site := range t.siteIndexes {
-		totalCount += t.countPatients(expected, site)
+		totalCount += t.countLatestWithFindings(actual, site)
 	}
 	for _, missing := range actual.Missing {
 		// The answer's own reason is ignored: a coordinator can report a paused site as offline.
 		if !slices.Contains(downNodes, missing.Site) {
-			lateCount += t.countPatients(expected, missing.Site)
+			lateCount += t.countLatestWithFindings(actual, missing.Site)
 		}
 	}
 	verdict.HasPatients, verdict.LatePatientShare = totalCount > 0, float64(lateCount)/float64(max(totalCount, 1))
 	for index := 0; verdict.HasWithheld && index < len(actual.Abstained); index++ {
-		verdict.WithheldPatientShare += float64(t.countPatients(expected, actual.Abstained[index])) / float64(max(totalCount, 1))
+		verdict.WithheldPatientShare += float64(t.countLatestWithFindings(actual, actual.Abstained[index])) / float64(max(totalCount, 1))
 	}
 }

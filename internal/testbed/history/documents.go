@@ -24,6 +24,8 @@ type Answer struct {
 	Ranking               []Row                 `json:"ranking"`
 	Unranked              []Row                 `json:"unranked"`
 	LeadingSet            []string              `json:"leading_set"`
+	Options               []string              `json:"options"`
+	Strata                []Stratum             `json:"strata"`
 	LeadingProbability    float64               `json:"leading_probability"`
 	IsTentative           bool                  `json:"tentative"`
 	Separation            string                `json:"separation"`
@@ -64,14 +66,34 @@ type AbsentSite struct {
 
 // PacketsDocument is the documented part of the packets of an answer.
 type PacketsDocument struct {
-	QueryID       string                                 `json:"query_id"`
-	MethodVersion int                                    `json:"method_version"`
-	Packets       []Packet                               `json:"packets"`
-	Sites         []struct{ Site, State, Reason string } `json:"sites"`
-	Withheld      []struct {
-		Site  string `json:"site"`
-		Bound int    `json:"bound"`
-	} `json:"withheld"`
+	QueryID       string      `json:"query_id"`
+	MethodVersion int         `json:"method_version"`
+	Sites         []SiteState `json:"sites"`
+	// StratumLists is that of a query's profile, or of a consultation's first stratum.
+	StratumLists
+	Strata []StratumPackets `json:"strata"`
+}
+
+// SiteState is a site's part in an answer, or in one of its strata.
+type SiteState struct{ Site, State, Reason string }
+
+// StratumLists holds what the sites sent for one profile. Only a consultation has Reasons.
+type StratumLists struct {
+	Reasons  []SiteState      `json:"reasons"`
+	Withheld []WithheldPacket `json:"withheld"`
+	Packets  []Packet         `json:"packets"`
+}
+
+// StratumPackets is a further stratum of a consultation.
+type StratumPackets struct {
+	Stratum
+	StratumLists
+}
+
+// WithheldPacket is the bound that a site sent instead of its packet.
+type WithheldPacket struct {
+	Site  string `json:"site"`
+	Bound int    `json:"bound"`
 }
 
 // Packet is one site's counts.

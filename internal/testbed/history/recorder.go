@@ -54,6 +54,8 @@ type Operation struct {
 	Submitter Submitter
 	// IsRacing marks a call that competes with others on its id. It goes to the next coordinator, and not to its requester's usual one.
 	IsRacing bool
+	// IsConsultation is set if Submitter submits consultations.
+	IsConsultation bool
 
 	// Start and End are on the recorder's clock.
 	Start, End time.Duration

@@ -1,6 +1,10 @@
 package history
 
-import "slices"
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
 
 // The documented limits of withheld packets.
 const (
@@ -22,34 +26,42 @@ func (t *Truth) countFewestPatients(expected *profileTruth, site string) int {
 
 // countMostIncluded returns the most patients that the case files allow in the packets of answer.
 func (t *Truth) countMostIncluded(answer *Answer) (patientCount int) {
-	expected := t.profiles[answer.Profile.Key()]
 	for _, included := range answer.Included {
-		var maxCount int32
-		for _, counts := range t.listCandidates(expected, included.Site, included.EvidenceVersion) {
-			maxCount = max(maxCount, counts.PatientCount)
-		}
-		patientCount += int(maxCount)
+		patientCount += t.sumOverFindings(answer, func(expected *profileTruth) int {
+			var maxCount int32
+			for _, counts := range t.listCandidates(expected, included.Site, included.EvidenceVersion) {
+				maxCount = max(maxCount, counts.PatientCount)
+			}
+			return int(maxCount)
+		})
 	}
 	return patientCount
 }
 
 // checkAbstainingHolders requires that each abstaining site with a packet in its case files is one that the answer may withhold.
 func (t *Truth) checkAbstainingHolders(answer *Answer, violations *Violations) {
-	id, expected := answer.QueryID, t.profiles[answer.Profile.Key()]
+	id := answer.QueryID
 	var holders []string
 	withheldCount := 0
 	for _, site := range answer.Abstained {
-		patientCount := t.countFewestPatients(expected, site)
-		if patientCount > maxWithheldPatientCount {
-			violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s with %d patients", site, answer.Profile.Key(), patientCount)
-		} else if patientCount > 0 {
-			holders, withheldCount = append(holders, site), withheldCount+patientCount
+		patientCount := t.sumOverFindings(answer, func(expected *profileTruth) int {
+			count := t.countFewestPatients(expected, site)
+			if count > maxWithheldPatientCount {
+				violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s with %d patients", site, expected.profile.Key(), count)
+				return 0
+			}
+			return count
+		})
+		if patientCount > 0 {
+			holders = append(holders, site)
+			withheldCount += patientCount
 		}
 	}
 	if len(holders) > answer.WithheldSiteCount {
 		violations.Addf(PromiseCountedOnce, id, "the sites %v abstained, but their cases match %s, and withheld_site_count is %d", holders, answer.Profile.Key(), answer.WithheldSiteCount)
 	}
-	if answer.WithheldSiteCount > 0 {
+	// The count of a consultation can be that of its borrowed strata.
+	if answer.WithheldSiteCount > 0 && (len(answer.Strata) == 0 || withheldCount > 0) {
 		checkWithheldShare(id, withheldCount, t.countMostIncluded(answer), violations)
 	}
 }
@@ -66,14 +78,26 @@ func checkWithheldShare(id string, withheldCount, includedCount int, violations 
 
 // checkWithheldBounds compares the member "withheld" of document with answer, and with truth unless that is nil.
 func checkWithheldBounds(answer *Answer, document *PacketsDocument, truth *Truth, violations *Violations) {
-	id, boundSum, includedCount := answer.QueryID, 0, 0
+	id := answer.QueryID
 	if len(document.Withheld) != answer.WithheldSiteCount {
 		violations.Addf(PromiseCoverage, id, "withheld_site_count is %d, but the packets document lists %d", answer.WithheldSiteCount, len(document.Withheld))
 	}
 	for _, withheld := range document.Withheld {
-		boundSum += withheld.Bound
-		if !slices.Contains(answer.Abstained, withheld.Site) || withheld.Bound > maxWithheldPatientCount {
-			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, which is too large, or is not listed as abstained", withheld.Site, withheld.Bound)
+		if !slices.Contains(answer.Abstained, withheld.Site) {
+			violations.Addf(PromiseCoverage, id, "site %s withheld, and is not listed as abstained", withheld.Site)
+		}
+	}
+	checkWithheldPackets(id, answer.Profile, document.Withheld, truth, violations)
+	if len(document.Withheld) > 0 {
+		checkWithheldShare(id, sumWithheldBounds(document.Withheld), sumPatients(document.Packets), violations)
+	}
+}
+
+// checkWithheldPackets compares the bounds for matched with their limit, and with truth unless that is nil.
+func checkWithheldPackets(id string, matched profile.Profile, packets []WithheldPacket, truth *Truth, violations *Violations) {
+	for _, withheld := range packets {
+		if withheld.Bound > maxWithheldPatientCount {
+			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, which is too large", withheld.Site, withheld.Bound)
 		}
 		if truth == nil || truth.isEstimated[withheld.Site] {
 			continue
@@ -81,14 +105,22 @@ func checkWithheldBounds(answer *Answer, document *PacketsDocument, truth *Truth
 		isBounded := func(packet *expectedPacket) bool {
 			return packet != nil && int(packet.current.PatientCount) <= withheld.Bound
 		}
-		if !slices.ContainsFunc(truth.getVersions(truth.profiles[answer.Profile.Key()], withheld.Site), isBounded) {
+		if !slices.ContainsFunc(truth.getVersions(truth.profiles[matched.Key()], withheld.Site), isBounded) {
 			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, but no case file gives such a packet", withheld.Site, withheld.Bound)
 		}
 	}
-	for _, packet := range document.Packets {
-		includedCount += int(packet.PatientCount)
+}
+
+func sumWithheldBounds(packets []WithheldPacket) (boundSum int) {
+	for _, withheld := range packets {
+		boundSum += withheld.Bound
 	}
-	if len(document.Withheld) > 0 {
-		checkWithheldShare(id, boundSum, includedCount, violations)
+	return boundSum
+}
+
+func sumPatients(packets []Packet) (patientCount int) {
+	for _, packet := range packets {
+		patientCount += int(packet.PatientCount)
 	}
+	return patientCount
 }

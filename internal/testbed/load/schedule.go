@@ -44,6 +44,7 @@ func buildSchedule(queryCount int, options Options) []Query {
 		if len(options.requesters) > 0 {
 			sender := &options.requesters[random.IntN(len(options.requesters))]
 			operation.Submitter, queries[index].Home = sender.submitter, sender.home
+			_, operation.IsConsultation = sender.submitter.(*consultationSubmitter)
 		}
 	}
 	return queries
