@@ -6,6 +6,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // minMethodVersion is that of the first release with follow-ups.
@@ -53,11 +54,19 @@ func mayPay(site *evidence.SiteResult, methodVersion int) bool {
 // failures holds the conditions of an escalation that depend on no therapy's counts.
 type failures struct{ IsSiteCoverageLow, IsEvidenceCoverageLow, HasTooFewSites bool }
 
-func findFailures(sites []evidence.SiteResult) failures {
-	coverage := evidence.SumCoverage(sites)
-	return failures{
-		coverage.IsSiteCoverageLow(), coverage.IsEvidenceCoverageLow(), coverage.PacketCount < evidence.MinContributingSites,
+// findFailures takes the coverage of the strata with the findings. Without that of the borrowed ones, an answer does without them.
+func findFailures(inputs *answer.Inputs) (f failures) {
+	strata, packetCount := inputs.ListStrata(), 0
+	for index, group := range answer.ListGroups(strata) {
+		coverage := evidence.SumCoverage(answer.ConcatenateSites(strata, group))
+		packetCount += coverage.PacketCount
+		if index == 0 {
+			f.IsSiteCoverageLow = coverage.IsSiteCoverageLow()
+			f.IsEvidenceCoverageLow = coverage.IsEvidenceCoverageLow()
+		}
 	}
+	f.HasTooFewSites = packetCount < evidence.MinContributingSites
+	return f
 }
 
 func isCoverageLow(failures failures) bool {
@@ -65,29 +74,40 @@ func isCoverageLow(failures failures) bool {
 }
 
 // listAbsentSites returns the value of gap.siteNames.
-func listAbsentSites(sites []evidence.SiteResult, methodVersion int, failures failures) (names []string) {
-	for index := range sites {
-		if site := &sites[index]; canReturn(site, methodVersion) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
-			names = append(names, site.Name)
+func listAbsentSites(inputs *answer.Inputs, failures failures) (names []string) {
+	for _, stratum := range inputs.ListStrata() {
+		for index := 0; index < len(stratum.Sites) && stratum.Role != profile.RoleOtherEndpoint; index++ {
+			if site := &stratum.Sites[index]; canReturn(site, inputs.MethodVersion) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
+				names = append(names, site.Name)
+			}
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // projectSites returns the best case of asking again: each available site that was absent, or may pay, sends its whole bound.
-func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool) []evidence.SiteResult {
-	projected := slices.Clone(inputs.Sites)
-	for index := range projected {
-		switch site := &projected[index]; {
-		case canReturn(site, inputs.MethodVersion) && isAvailable(site.Name) && site.Bound == 0:
-			site.Reply = evidence.Reply{State: evidence.Abstained}
-		case (canReturn(site, inputs.MethodVersion) || mayPay(site, inputs.MethodVersion)) && isAvailable(site.Name):
-			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.GetMaxPatientCount()}}
-		case site.IsHeard() && !isAvailable(site.Name):
-			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.GetMaxPatientCount()
+func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool) *answer.Inputs {
+	projected := inputs.CloneSites()
+	for _, stratum := range projected.ListStrata() {
+		for index := range stratum.Sites {
+			site := &stratum.Sites[index]
+			projectSite(site, inputs.MethodVersion, isAvailable(site.Name))
 		}
 	}
 	return projected
+}
+
+func projectSite(site *evidence.SiteResult, methodVersion int, isAvailable bool) {
+	switch {
+	case canReturn(site, methodVersion) && isAvailable && site.Bound == 0:
+		site.Reply = evidence.Reply{State: evidence.Abstained}
+	case (canReturn(site, methodVersion) || mayPay(site, methodVersion)) && isAvailable:
+		site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.GetMaxPatientCount()}}
+	case site.IsHeard() && !isAvailable:
+		site.Bound = site.GetMaxPatientCount()
+		site.Reply = evidence.Reply{State: evidence.Missing}
+	}
 }
 
 // findBlockingSites reports whether the available sites cannot meet the coverage that first needs, and then returns the others.
@@ -95,17 +115,17 @@ func projectSites(inputs *answer.Inputs, isAvailable func(siteName string) bool)
 func findBlockingSites(first *answer.Record, isAvailable func(siteName string) bool) (names []string, isBlocked bool) {
 	bestCase := projectSites(first.Inputs, isAvailable)
 	failures, areBoundsTight := findFailures(bestCase), first.Decision.SiteCoverage >= answer.RequiredSiteCoverage
-	return listAbsentSites(bestCase, first.Inputs.MethodVersion, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
+	return listAbsentSites(bestCase, failures), failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow && areBoundsTight
 }
 
 // findGap reads only what a stored record holds.
 func findGap(record *answer.Record) gap {
-	decision, sites := record.Decision, record.Inputs.Sites
+	decision := record.Decision
 	if decision.HasFigures() && !decision.MissingCouldChangeTop {
 		return gap{}
 	}
-	failures := findFailures(sites)
-	siteNames := listAbsentSites(sites, record.Inputs.MethodVersion, failures)
+	failures := findFailures(record.Inputs)
+	siteNames := listAbsentSites(record.Inputs, failures)
 	if len(siteNames) == 0 {
 		return gap{}
 	}
@@ -135,7 +155,8 @@ func IsNeeded(record *answer.Record) bool {
 	return record.Inputs.MethodVersion >= minMethodVersion && findGap(record).severity != severityNone
 }
 
-// isChanged reports whether the answers suggest different therapies. An escalation suggests none. active has the former names of renamed ones.
+// isChanged reports whether the answers suggest different therapies, or only one of them has options.
+// An escalation suggests none. active has the former names of renamed ones.
 func isChanged(first, further *answer.Record, active *definition.Definition) bool {
 	listSuggested := func(record *answer.Record) (names []string) {
 		for _, name := range record.Decision.LeadingSet {
@@ -143,6 +164,9 @@ func isChanged(first, further *answer.Record, active *definition.Definition) boo
 		}
 		slices.Sort(names)
 		return names
+	}
+	if hasOptions := len(first.Decision.Options) > 0; hasOptions != (len(further.Decision.Options) > 0) {
+		return true
 	}
 	return !slices.Equal(listSuggested(first), listSuggested(further))
 }
