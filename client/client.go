@@ -206,6 +206,12 @@ func NewQueryID() string { return "q-" + strings.ToLower(rand.Text()) }
 // Submit returns the saved answer of query. After ErrUnavailable the answer may
 // or may not be saved: submit the same id again.
 func (c *Client) Submit(ctx context.Context, query Query) (*Response, error) {
+	return c.submitTo(ctx, queriesPath, query)
+}
+
+const queriesPath = "/v1/queries"
+
+func (c *Client) submitTo(ctx context.Context, path string, query Query) (*Response, error) {
 	if query.Timeout < 0 || query.Timeout > MaxTimeout {
 		return nil, fmt.Errorf("timeout %v must be between 0 and %v", query.Timeout, MaxTimeout)
 	}
@@ -213,15 +219,19 @@ func (c *Client) Submit(ctx context.Context, query Query) (*Response, error) {
 		query.ID = NewQueryID()
 	}
 	encodeBody := func(remaining time.Duration) ([]byte, error) {
+		var timeoutMS int64
+		if path == queriesPath { // A consultation has no timeout of its own.
+			timeoutMS = max(remaining.Round(time.Millisecond).Milliseconds(), 1)
+		}
 		return json.Marshal(struct {
 			QueryID   string  `json:"query_id"`
-			TimeoutMS int64   `json:"timeout_ms"`
+			TimeoutMS int64   `json:"timeout_ms,omitempty"`
 			Profile   Profile `json:"profile"`
 			FollowUp  bool    `json:"follow_up,omitempty"`
-		}{query.ID, max(remaining.Round(time.Millisecond).Milliseconds(), 1), query.Profile, query.FollowUp})
+		}{query.ID, timeoutMS, query.Profile, query.FollowUp})
 	}
 	submission := request{
-		kind: kindSubmission, queryID: query.ID, method: http.MethodPost, path: "/v1/queries", encodeBody: encodeBody,
+		kind: kindSubmission, queryID: query.ID, method: http.MethodPost, path: path, encodeBody: encodeBody,
 		latency: &c.latencies.submission, needsAcknowledgement: len(c.coordinators) > 1 && c.options.HedgeDelay == 0,
 	}
 	return c.call(ctx, submission, cmp.Or(query.Timeout, MaxTimeout))

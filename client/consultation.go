@@ -28,7 +28,23 @@ func (c *Client) ListRecentAnswers(ctx context.Context) ([]RecentAnswer, error) 
 	return list.Answers, nil
 }
 
-// GetConsultation returns the saved answer of queryID with its saved broader queries and other endpoints. It asks no site.
+// Consult asks about one patient. Unlike Submit it also uses comparable patients of other lines, and those without the
+// findings. It retries as Submit does. query.ID has at most 90 characters. Response.DecodeConsultation gives the saved answer.
+func (c *Client) Consult(ctx context.Context, query Query) (*Response, error) {
+	return c.submitTo(ctx, "/v1/consultations", query)
+}
+
+// DecodeConsultation returns the answer in the result of Consult or GetConsultation. For a consultation
+// before method version 6, that is the answer to its exact profile.
+func (r *Response) DecodeConsultation() (*Answer, error) {
+	decoded, err := decodeJSON[struct{ Exact struct{ Answer Answer } }](r, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &decoded.Exact.Answer, nil
+}
+
+// GetConsultation returns the saved answer of queryID as Consult does, with any saved further queries. It asks no site.
 func (c *Client) GetConsultation(ctx context.Context, queryID string) (*Response, error) {
 	read := c.newReadRequest(queryID, "/consultation")
 	read.latency = nil // several reads in sequence would distort the estimate for one

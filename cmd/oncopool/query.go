@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strings"
 
@@ -36,7 +34,7 @@ func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "query", Short: "Submit a tumor profile and print its saved answer", Args: cobra.NoArgs,
 		Example: `  oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2
-  oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane --broaden
+  oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane --stage IV --line 2 --consult
   oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR --after osimertinib --therapy-level regimen
   oncopool query --cluster DIR --file board.xlsx --csv > results.csv`,
 	}
@@ -58,9 +56,11 @@ func newQueryCommand() *cobra.Command {
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
 	isFollowUpRequested := flags.Bool("follow-up", false, "if missing sites matter, have the network ask again once they return (default with --file)")
 	isJSON := flags.Bool("json", false, "print the answer document")
-	shouldBroaden := flags.Bool("broaden", false, "if too few patients match, also print the closest broader answer")
-	hasAllEndpoints := flags.Bool("all-endpoints", false, "also ask the other endpoints, and print them side by side")
-	listPath := flags.String("file", "", "ask every patient of this CSV or .xlsx `file` (- for stdin), as with --broaden --all-endpoints")
+	shouldConsult := flags.Bool("consult", false, "ask about one patient: also use comparable patients, and list the options and the other endpoints")
+	for _, formerName := range []string{"broaden", "all-endpoints"} {
+		flags.BoolVar(shouldConsult, formerName, false, "the same as --consult")
+	}
+	listPath := flags.String("file", "", "ask every patient of this CSV or .xlsx `file` (- for stdin), as with --consult")
 	columns := flags.StringArray("column", nil, fmt.Sprintf("with --file, the role of a column as `HEADING=ROLE` or NUMBER=ROLE; the roles are %v", boardlist.Roles))
 	genes := flags.StringSlice("gene", nil, "a gene `symbol` that HGNC lacks, to look up in the sites' catalogs")
 	isCSV := flags.Bool("csv", false, "with --file, print a CSV table with one row per patient")
@@ -69,13 +69,12 @@ func newQueryCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
 	command.MarkFlagsMutuallyExclusive("csv", "therapy-csv", "json")
-	command.MarkFlagsMutuallyExclusive("therapy-csv", "all-endpoints")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		isConsultation := *shouldBroaden || *hasAllEndpoints || *listPath != ""
+		isConsultation := *shouldConsult || *listPath != ""
 		if (*isCSV || len(*columns) > 0) && *listPath == "" {
 			return errors.New("--csv and --column need --file")
 		} else if isConsultation && len(query.ID) > maxQueryIDPrefixLength {
-			return fmt.Errorf("--query-id starts the ids of further queries, so its limit is %d characters", maxQueryIDPrefixLength)
+			return fmt.Errorf("--query-id of a consultation or a list has at most %d characters", maxQueryIDPrefixLength)
 		}
 		query.Profile.Biomarkers, query.Profile.Context = splitBiomarkers(*biomarkers), splitBiomarkers(*contextBiomarkers)
 		if query.Profile.Line, err = notation.ParseLineNumber(*line); err != nil {
@@ -102,7 +101,7 @@ func newQueryCommand() *cobra.Command {
 		switch {
 		case err != nil:
 		case *listPath != "":
-			run := boardRun{command, parser, consultation.NewClientFetch(apiClient, query), query.ID, query.FollowUp, writeResultsText}
+			run := boardRun{command, parser, query, writeResultsText}
 			switch {
 			case *isCSV:
 				run.writeResults = writeResultsCSV
@@ -113,7 +112,7 @@ func newQueryCommand() *cobra.Command {
 			}
 			return run.queryFile(*listPath, *columns)
 		default:
-			err = queryProfile(command, parser, query, consultationOptions{*shouldBroaden, *hasAllEndpoints, *isJSON, *isTherapyCSV})
+			err = queryProfile(command, parser, query, consultationOptions{*shouldConsult, *isJSON, *isTherapyCSV})
 		}
 		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, errIncomplete) {
 			return fmt.Errorf("%w\nrun the command again with --query-id %s", err, query.ID)
@@ -131,11 +130,17 @@ func queryProfile(command *cobra.Command, parser *localParser, query client.Quer
 		return parseErr // the digest of a short text that is not understood, such as a name, would reveal it
 	}
 	query.Profile = canonical // after parseErr it is empty, and can only repeat an answer that an earlier definition allowed
-	response, err := parser.apiClient.Submit(client.WithSource(command.Context(), source), query)
+	ctx := client.WithSource(command.Context(), source)
+	if options.shouldConsult {
+		result, document, err := consultation.Submit(ctx, parser.apiClient, query)
+		if err != nil {
+			return cmp.Or(parseErr, err)
+		}
+		return printConsultation(command.OutOrStdout(), result, document, options)
+	}
+	response, err := parser.apiClient.Submit(ctx, query)
 	if err != nil {
 		return cmp.Or(parseErr, err)
-	} else if options.shouldBroaden || options.hasAllEndpoints {
-		return printConsultation(command, parser.apiClient, query, response, options)
 	}
 	if options.isTherapyCSV {
 		return writeAnswerTherapyCSV(command.OutOrStdout(), response, "")
@@ -160,63 +165,21 @@ func isRepeatedQuery(command *cobra.Command, apiClient *client.Client, queryID s
 	return err == nil
 }
 
-type consultationOptions struct{ shouldBroaden, hasAllEndpoints, isJSON, isTherapyCSV bool }
+type consultationOptions struct{ shouldConsult, isJSON, isTherapyCSV bool }
 
-func printConsultation(command *cobra.Command, apiClient *client.Client, query client.Query, response *client.Response, options consultationOptions) error {
-	submit := consultation.NewClientFetch(apiClient, query)
-	exact, err := response.DecodeAnswer()
-	if err != nil {
-		return err
-	}
-	interpretation, err := interpretSavedProfile(command, apiClient, exact)
-	if err != nil {
-		return err
-	}
-	if !options.shouldBroaden {
-		interpretation.Relaxations = nil
-	}
-	request := consultation.Request{QueryID: query.ID, Interpretation: *interpretation, HasAllEndpoints: options.hasAllEndpoints, HasFixedLevel: !options.shouldBroaden}
-	result, err := consultation.Build(command.Context(), request, skipSavedQuery(submit, exact))
-	if err != nil {
-		return err
-	}
-	if query.FollowUp {
-		result.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(command, apiClient, result.ListFollowedIDs()...)})
-	}
-	output := command.OutOrStdout()
-	if options.isJSON {
-		err = json.NewEncoder(output).Encode(result)
-	} else if options.isTherapyCSV {
+func printConsultation(output io.Writer, result *consultation.Consultation, document []byte, options consultationOptions) (err error) {
+	switch {
+	case options.isJSON:
+		err = printResponse(output, &client.Response{Body: document}, true)
+	case options.isTherapyCSV:
 		err = writeConsultationTherapyCSV(output, result)
-	} else if err = result.WriteText(output); err == nil && result.GetClosest().View.CanBroaden {
-		err = answertext.WriteBroaderProfiles(output, interpretation.Broader)
+	default:
+		err = result.WriteText(output)
 	}
 	if err == nil && result.IsIncomplete {
 		return errIncomplete
 	}
 	return err
-}
-
-// interpretSavedProfile returns the interpretation from which the further queries of exact are derived.
-func interpretSavedProfile(command *cobra.Command, apiClient *client.Client, exact *client.Answer) (*client.Interpretation, error) {
-	saved := exact.Profile
-	saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse) // a version 1 answer predates default_endpoint
-	interpretation, err := apiClient.InterpretProfile(command.Context(), saved)
-	if hasStatus(err, http.StatusUnprocessableEntity) {
-		command.PrintErrln("Broader profiles are unavailable:", err)
-		return &client.Interpretation{Profile: saved}, nil
-	}
-	return interpretation, err
-}
-
-// skipSavedQuery returns submit, except that the id of exact gives that answer without a request.
-func skipSavedQuery(submit consultation.Fetch, exact *client.Answer) consultation.Fetch {
-	return func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
-		if queryID == exact.QueryID {
-			return exact, nil
-		}
-		return submit(ctx, queryID, tumor)
-	}
 }
 
 // printBroaderProfiles lists the flags of the broader profiles after an escalation that they could resolve.

@@ -29,10 +29,8 @@ const maxConcurrentPatients = 16
 type boardRun struct {
 	command *cobra.Command
 	parser  *localParser
-	fetch   consultation.Fetch
-	// idPrefix and a row's number form its query id.
-	idPrefix     string
-	hasFollowUps bool
+	// query has the settings of every row. Its ID and a row's number form the row's id.
+	query        client.Query
 	writeResults func(io.Writer, []boardResult) error
 }
 
@@ -68,7 +66,7 @@ func (b *boardRun) queryFile(path string, declarations []string) error {
 		})
 	}
 	if err = errors.Join(tasks.Wait(), describeUnaskedRows(rows)); err != nil {
-		err = fmt.Errorf("%w\nto complete the list, run the command again with --query-id %s", err, b.idPrefix)
+		err = fmt.Errorf("%w\nto complete the list, run the command again with --query-id %s", err, b.query.ID)
 	}
 	return errors.Join(b.writeResults(b.command.OutOrStdout(), results), err)
 }
@@ -162,10 +160,7 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 		result.Profile, result.Error = tumor.String(), err.Error()
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, err)
 	}
-	if b.hasFollowUps {
-		built.SetFollowUpLinks(client.FollowUpLinks{FollowUps: readFollowUps(b.command, b.parser.apiClient, built.ListFollowedIDs()...)})
-		result.FollowUp = consultation.SummarizeFollowUps(built.FollowUps)
-	}
+	result.FollowUp = consultation.SummarizeFollowUps(built.FollowUps)
 	result.Summary, result.Error, result.built = built.Summary, built.Summary.Incomplete, built
 	if built.IsIncomplete {
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, errIncomplete)
@@ -176,13 +171,9 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 // buildConsultation submits the row and --therapy-level as the source of its profile, so that a repeat finds its answer although the interpretation has changed.
 func (b *boardRun) buildConsultation(ctx context.Context, patient boardlist.Patient, tumor client.Profile) (*consultation.Consultation, error) {
 	row, _ := json.Marshal(client.BoardRow(patient.Values)) // strings always encode
-	exact, err := b.fetch(client.WithSource(ctx, append(row, b.parser.statedLevel...)), fmt.Sprintf("%s-%d", b.idPrefix, patient.RowNumber), tumor)
-	if err != nil {
-		return nil, err
-	}
-	interpretation, err := interpretSavedProfile(b.command, b.parser.apiClient, exact)
-	if err != nil {
-		return nil, err
-	}
-	return consultation.Build(ctx, consultation.Request{QueryID: exact.QueryID, Interpretation: *interpretation, HasAllEndpoints: true}, skipSavedQuery(b.fetch, exact))
+	query := b.query
+	query.ID = fmt.Sprintf("%s-%d", b.query.ID, patient.RowNumber)
+	query.Profile = tumor
+	result, _, err := consultation.Submit(client.WithSource(ctx, append(row, b.parser.statedLevel...)), b.parser.apiClient, query)
+	return result, err
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -141,16 +140,19 @@ func TestCoordinatorWithoutADefinitionClassifiesTheDrugs(t *testing.T) {
 
 func TestStatedTherapyLevelIsPartOfARowsSource(t *testing.T) {
 	sources := map[string]bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		sources[request.Header.Get(client.SourceHeader)] = true
+		w.WriteHeader(http.StatusConflict)
+	}))
+	defer server.Close()
+	apiClient := require.Value(client.New(client.Options{URLs: []string{server.URL}, Token: "token"}))
 	for _, level := range []string{"", "class", "regimen"} {
-		run := boardRun{parser: &localParser{}, fetch: func(ctx context.Context, _ string, _ client.Profile) (*client.Answer, error) {
-			sources[client.GetSourceDigest(ctx)] = true
-			return nil, io.EOF
-		}}
+		run := boardRun{parser: &localParser{apiClient: apiClient}}
 		if level != "" {
 			require.NoError(t, run.parser.setTherapyLevel(level))
 		}
 		_, err := run.buildConsultation(t.Context(), boardlist.Patient{}, client.Profile{})
-		require.ErrorContains(t, err, "EOF")
+		require.ErrorContains(t, err, "409")
 	}
 	require.Equal(t, len(sources), 3)
 }

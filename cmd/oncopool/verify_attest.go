@@ -78,18 +78,18 @@ func (f *attestFlags) checkAttestations(command *cobra.Command, verified *client
 		return err
 	}
 	query := packets.Inputs
-	bundle, err := f.loadBundle(command.Context(), verified.QueryID)
+	bundle, err := f.loadBundle(command.Context(), verified.QueryID, len(query.ListStrata()))
 	if err != nil {
 		return err
 	}
-	findings, err := bundle.CheckAnswer(query, verified.Profile.Key(), roots)
+	findings, err := bundle.CheckAnswer(query, roots)
 	if err != nil {
 		return err
 	}
 	return errors.Join(reportFindings(command.OutOrStdout(), findings, query.Sites), f.saveBundle(bundle))
 }
 
-func (f *attestFlags) loadBundle(ctx context.Context, queryID string) (*attestation.Bundle, error) {
+func (f *attestFlags) loadBundle(ctx context.Context, queryID string, stratumCount int) (*attestation.Bundle, error) {
 	if !f.shouldAskSites {
 		bundle := &attestation.Bundle{}
 		return bundle, durable.ReadJSON(f.inputFile, attestation.BundleVersion, bundle)
@@ -98,17 +98,32 @@ func (f *attestFlags) loadBundle(ctx context.Context, queryID string) (*attestat
 	if err != nil {
 		return nil, err
 	}
+	bundle := &attestation.Bundle{Version: attestation.BundleVersion, QueryID: queryID, Nonce: rand.Text(), RequestedAt: time.Now().UTC()}
+	statements := make([][]client.SiteAttestation, stratumCount)
+	for index := range statements {
+		if statements[index], err = f.pollStatements(ctx, apiClient, bundle, index); err != nil {
+			return nil, err
+		}
+	}
+	bundle.Sites = statements[0]
+	bundle.Strata = statements[1:]
+	return bundle, nil
+}
+
+// pollStatements waits at most f.timeout for the statements on one stratum.
+func (f *attestFlags) pollStatements(
+	ctx context.Context, apiClient *client.Client, bundle *attestation.Bundle, stratumIndex int,
+) ([]client.SiteAttestation, error) {
 	startedAt := time.Now()
-	bundle := &attestation.Bundle{Version: attestation.BundleVersion, QueryID: queryID, Nonce: rand.Text(), RequestedAt: startedAt.UTC()}
 	isPending := func(site client.SiteAttestation) bool { return site.IsPending }
 	for {
-		bundle.Sites, err = apiClient.GetAttestations(ctx, queryID, bundle.Nonce)
+		sites, err := apiClient.GetStratumAttestations(ctx, bundle.QueryID, stratumIndex, bundle.Nonce)
 		if hasStatus(err, http.StatusNotFound) {
 			return nil, fmt.Errorf("--attest needs a saved answer and a coordinator of this release: %w", err)
 		}
 		elapsed := time.Since(startedAt)
-		if err != nil || !slices.ContainsFunc(bundle.Sites, isPending) || elapsed >= f.timeout {
-			return bundle, err
+		if err != nil || !slices.ContainsFunc(sites, isPending) || elapsed >= f.timeout {
+			return sites, err
 		}
 		select {
 		case <-time.After(min(elapsed/2, maxAttestationPollInterval, f.timeout-elapsed)):

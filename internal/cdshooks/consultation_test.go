@@ -9,8 +9,9 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
-	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -32,20 +33,16 @@ func TestRegimenLevelReadsHistoryAndECOGFromTheChart(t *testing.T) {
 }
 
 func TestCardSaysThatABroaderQueryFailed(t *testing.T) {
-	exact, broader := profile.Profile{CancerType: "LUAD", TherapyLevel: profile.LevelRegimen}, profile.Profile{CancerType: "NSCLC", TherapyLevel: profile.LevelRegimen}
-	coordinator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var query struct {
-			QueryID string `json:"query_id"`
-		}
-		_ = json.NewDecoder(request.Body).Decode(&query) // A request without an id is the interpretation.
-		var document any = client.Answer{QueryID: query.QueryID, Profile: exact, Status: client.StatusInsufficientEvidence, Reasons: []string{"too_few_patients"}}
-		if query.QueryID == "" {
-			document = client.Interpretation{Profile: exact, Relaxations: []definition.Relaxation{{Name: "parent", Changes: []string{"NSCLC"}, Profile: broader}}}
-		} else if strings.Contains(query.QueryID, ":") {
-			writer.WriteHeader(http.StatusForbidden)
-			document = client.Problem{Status: http.StatusForbidden, Detail: "blocked"}
-		}
-		_ = json.NewEncoder(writer).Encode(document)
+	exact := client.Answer{
+		Profile: profile.Profile{CancerType: "LUAD", TherapyLevel: profile.LevelRegimen},
+		Status:  client.StatusInsufficientEvidence, Reasons: []string{"too_few_patients"},
+	}
+	// A network of version 5 answers with a series of queries.
+	coordinator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(consultation.Consultation{
+			Exact: &consultation.Result{Answer: &exact, View: answertext.NewView(&exact)}, IsIncomplete: true,
+			Notes: []string{"The query with NSCLC has no answer yet: blocked."},
+		})
 	}))
 	defer coordinator.Close()
 	f := newFixture(t, func(options *Options) {

@@ -80,7 +80,11 @@ func newFixture(t testing.TB, overrides ...func(*Options)) *fixture {
 		defer f.mutex.Unlock()
 		f.requests = append(f.requests, string(body))
 		writer.WriteHeader(f.status)
-		_ = json.NewEncoder(writer).Encode(f.answer)
+		document := f.answer
+		if f.status == http.StatusOK {
+			document = map[string]any{"exact": map[string]any{"answer": f.answer, "view": struct{}{}}}
+		}
+		_ = json.NewEncoder(writer).Encode(document)
 	}))
 	t.Cleanup(coordinator.Close)
 	options := Options{BaseURL: testBaseURL, WebURL: "https://pool.example/", Issuer: testIssuer, Logger: slog.New(slog.DiscardHandler)}

@@ -59,7 +59,7 @@ func TestSelectingACancerDrugSendsOnlyTheProfile(t *testing.T) {
 			t.Errorf("the detail lacks %q: %s", text, cards[0].Detail)
 		}
 	}
-	expected := regexp.MustCompile(`^{"query_id":"q-[a-z2-7]{26}","timeout_ms":\d+,` +
+	expected := regexp.MustCompile(`^{"query_id":"q-[a-z2-7]{26}",` +
 		`"profile":{"cancer_type":"LUAD","biomarkers":\[{"gene":"EGFR","variant":"L858R"}\],"stage":"IV"}}$`)
 	if requests := f.listRequests(); len(requests) == 0 || !expected.MatchString(requests[0]) {
 		t.Errorf("the coordinator received %q, expected %s", requests, expected)

@@ -117,11 +117,18 @@ class Client:
 
     def submit_query(self, profile: Profile, *, query_id: str | None = None, follow_up: bool = False) -> Answer:
         """Returns the saved answer for `profile`. An escalation is an answer, not an exception."""
+        return cast(Answer, self._submit_profile("/v1/queries", profile, query_id, follow_up))
+
+    def submit_consultation(self, profile: Profile, *, query_id: str | None = None, follow_up: bool = False) -> Answer:
+        """Returns the saved answer for one patient. Unlike a query, it also uses other lines and patients without the findings."""
+        return cast(Answer, self._submit_profile("/v1/consultations", profile, query_id, follow_up)["exact"]["answer"])
+
+    def _submit_profile(self, path: str, profile: Profile, query_id: str | None, follow_up: bool) -> dict[str, Any]:
         query_id = query_id or uuid.uuid4().hex
         body: dict[str, Any] = {"query_id": query_id, "profile": profile}
         if follow_up:
             body["follow_up"] = True
-        return cast(Answer, self._call_api(query_id, "/v1/queries", body))
+        return self._call_api(query_id, path, body)
 
     def get_answer(self, query_id: str) -> Answer:
         """Returns the answer that was saved under `query_id`."""
@@ -188,8 +195,9 @@ class Client:
     def _build_attempt(self, url: str, body: dict[str, Any] | None, timeout_seconds: float) -> Attempt:
         if body is None:
             return Attempt(url, None, self._headers)
-        timeout_ms = max(1, int(1000 * min(timeout_seconds, MAX_QUERY_SECONDS)))
-        return Attempt(url, json.dumps({**body, "timeout_ms": timeout_ms}).encode(), {**self._headers, **HEARTBEAT_HEADERS})
+        if url.endswith("/v1/queries"):  # A consultation has no timeout of its own.
+            body = {**body, "timeout_ms": max(1, int(1000 * min(timeout_seconds, MAX_QUERY_SECONDS)))}
+        return Attempt(url, json.dumps(body).encode(), {**self._headers, **HEARTBEAT_HEADERS})
 
     def _send_request(self, results: "queue.SimpleQueue[_Result]", url: str, attempt: Attempt, timeout_seconds: float) -> None:
         try:

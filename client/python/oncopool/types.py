@@ -47,6 +47,7 @@ class Coverage(TypedDict):
 class _OptionalAnswerFields(TypedDict, total=False):
     headline: str
     leading_set: list[str]
+    options: list[str]
     leading_probability: float
     tentative: bool
     not_matched: list[str]

@@ -15,6 +15,7 @@ import (
 type attestationInput struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
 	Nonce   string `query:"nonce" required:"true" pattern:"^[A-Za-z0-9_-]+$" minLength:"16" maxLength:"64" doc:"Random. Each site signs it."`
+	Stratum int    `query:"stratum" minimum:"0" doc:"The index into the strata of a consultation's answer. A statement covers one."`
 }
 
 type attestationList struct {
@@ -35,8 +36,13 @@ func (s *server) getAttestations(ctx context.Context, input *attestationInput) (
 		return nil, err
 	}
 	inputs := record.Inputs
+	strata := inputs.ListStrata()
+	if input.Stratum >= len(strata) {
+		return nil, newProblem(http.StatusNotFound, "stratum: the answer has %d strata, so none has the index %d", len(strata), input.Stratum)
+	}
 	request := wire.AttestationRequest{
-		QueryHash: wire.NewQueryHash(inputs.QueryID), ProfileKey: inputs.Profile.Key(), CreatedAt: inputs.CreatedAt.Unix(), Nonce: input.Nonce,
+		QueryHash: wire.NewQueryHash(inputs.QueryID), ProfileKey: strata[input.Stratum].Profile.Key(),
+		CreatedAt: inputs.CreatedAt.Unix(), Nonce: input.Nonce,
 	}
 	sites := attestations.CollectStatements(ctx, s.CallCoordinator, s.network.Load(), request, inputs.Sites)
 	return &output[attestationList]{attestationList{sites}}, nil

@@ -26,10 +26,9 @@ import (
 const maxQueryIDLength = 128
 
 type consultationRequest struct {
-	QueryID   string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the saved answer."`
-	TimeoutMS *int         `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
-	Profile   profileInput `json:"profile"`
-	FollowUp  bool         `json:"follow_up,omitempty" doc:"As for POST /v1/queries."`
+	QueryID  string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the saved answer."`
+	Profile  profileInput `json:"profile"`
+	FollowUp bool         `json:"follow_up,omitempty" doc:"As for POST /v1/queries."`
 }
 
 type consultationPath struct {
@@ -63,10 +62,10 @@ func (s *server) registerConsultationOperations() {
 
 func (s *server) submitConsultation(ctx context.Context, input *consultationSubmission) (*consultationOutput, error) {
 	startedAt := slices.MinFunc([]time.Time{getCaller(ctx).receivedAt, getCaller(ctx).getStartTime()}, time.Time.Compare)
-	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(getTimeout(input.Body.TimeoutMS)))
+	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(subtractResponseMargin(client.MaxTimeout)))
 	defer cancel()
 	submitted := &submission{input.SourceDigest, queryRequest{
-		QueryID: &input.Body.QueryID, TimeoutMS: input.Body.TimeoutMS, Profile: input.Body.Profile, FollowUp: input.Body.FollowUp,
+		QueryID: &input.Body.QueryID, Profile: input.Body.Profile, FollowUp: input.Body.FollowUp,
 	}}
 	exact, err := s.submitProfile(ctx, submitted, config.GetNetworkVersion() >= wire.PartsNetworkVersion)
 	if err != nil {

@@ -88,8 +88,6 @@ type Step struct {
 	QueryID  string `json:"query_id"`
 	Relaxed  string `json:"relaxed"`
 	Headline string `json:"headline"`
-	// otherLevelID is Result.OtherLevelID.
-	otherLevelID string
 }
 
 // ParseDerivedID splits the id of a consultation's further query. exactID is "" if queryID has another form.
@@ -170,7 +168,7 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 		b.searchOtherEndpoints(ctx)
 	}
 	for _, result := range b.stepResults {
-		b.Steps = append(b.Steps, Step{result.Answer.QueryID, result.Relaxed, result.View.Headline, result.OtherLevelID})
+		b.Steps = append(b.Steps, Step{result.Answer.QueryID, result.Relaxed, result.View.Headline})
 	}
 	b.CanRetry = b.CanRetry || b.GetClosest().View.CanRetry
 	b.Summary = b.buildSummary(exact.answer.QueryID)

@@ -2,18 +2,24 @@ package consultation
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 
 	"tolvera.example/oncopool/client"
 )
 
-// NewClientFetch returns a Fetch that submits each query through apiClient, with the Timeout and FollowUp of exact.
-func NewClientFetch(apiClient *client.Client, exact client.Query) Fetch {
-	return func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
-		hasFollowUp := exact.FollowUp && !IsOtherEndpointID(exact.ID, queryID)
-		response, err := apiClient.Submit(ctx, client.Query{ID: queryID, Profile: tumor, Timeout: exact.Timeout, FollowUp: hasFollowUp})
-		if err != nil {
-			return nil, err
-		}
-		return response.DecodeAnswer()
+// Submit asks apiClient's network about the patient of query, and returns the consultation and its document.
+func Submit(ctx context.Context, apiClient *client.Client, query client.Query) (*Consultation, []byte, error) {
+	response, err := apiClient.Consult(ctx, query)
+	if err != nil {
+		return nil, nil, err
 	}
+	result := &Consultation{}
+	if err := json.Unmarshal(response.Body, result); err != nil {
+		return nil, nil, fmt.Errorf("decode the consultation: %w", err)
+	}
+	if result.Exact == nil || result.Exact.Answer == nil || result.Exact.View == nil {
+		return nil, nil, fmt.Errorf("the response of %d bytes has no exact answer", len(response.Body))
+	}
+	return result, response.Body, nil
 }

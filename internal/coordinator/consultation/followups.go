@@ -1,21 +1,10 @@
 package consultation
 
 import (
-	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/client"
 )
-
-// ListFollowedIDs returns the ids of the queries that can have a follow-up: the exact one and the broader ones, at both levels.
-func (c *Consultation) ListFollowedIDs() []string {
-	queryIDs := append(c.ListQueryIDs(), c.Exact.OtherLevelID)
-	for _, step := range c.Steps {
-		queryIDs = append(queryIDs, step.otherLevelID)
-	}
-	slices.Sort(queryIDs)
-	return slices.DeleteFunc(slices.Compact(queryIDs), func(queryID string) bool { return queryID == "" })
-}
 
 // SummarizeFollowUps returns the states, the further answers' ids and each changed headline, for a cell of a table.
 func SummarizeFollowUps(followUps []client.FollowUp) string {

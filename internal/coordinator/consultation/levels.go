@@ -80,7 +80,7 @@ func newResult(shown part) *Result {
 // FetchShownAnswer returns the answer that the queried endpoint chooses for the profile of exact: exact itself, or the one at class level.
 func FetchShownAnswer(ctx context.Context, exact *client.Answer, fetch Fetch) (*client.Answer, error) {
 	tumor := exact.Profile
-	if !tumor.IsRegimenLevel() {
+	if !tumor.IsRegimenLevel() || exact.HasStrata() {
 		return exact, nil
 	}
 	tumor.TherapyLevel = ""

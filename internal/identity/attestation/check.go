@@ -30,6 +30,8 @@ type Bundle struct {
 	Nonce       string                   `json:"nonce"`
 	RequestedAt time.Time                `json:"requested_at"`
 	Sites       []client.SiteAttestation `json:"sites"`
+	// Strata has the statements on the further strata of a consultation. Sites has those on its first.
+	Strata [][]client.SiteAttestation `json:"strata,omitempty"`
 }
 
 // Verdict is the result of comparing one site's statement with an answer.
@@ -50,19 +52,44 @@ type Finding struct {
 	Detail  string
 }
 
-// CheckAnswer returns a finding for each site of query, whose profile has profileKey. roots holds the network's root certificate.
-func (b *Bundle) CheckAnswer(query *answer.Inputs, profileKey string, roots *x509.CertPool) ([]Finding, error) {
+// verdictsBySeverity ends with the worst one.
+var verdictsBySeverity = []Verdict{VerdictConfirmed, VerdictNotIncluded, VerdictUnconfirmed, VerdictDiscrepancy}
+
+// CheckAnswer returns a finding for each site of query: the worst among its strata. roots holds the network's root certificate.
+func (b *Bundle) CheckAnswer(query *answer.Inputs, roots *x509.CertPool) ([]Finding, error) {
 	if b.QueryID != query.QueryID {
 		return nil, fmt.Errorf("the attestations are those of query %q, and the answer is that of %q", b.QueryID, query.QueryID)
 	}
 	if query.MethodVersion < answer.MethodVersion3 {
 		return nil, fmt.Errorf("the answer has method version %d, and sites can recompute their packets from version 3 on", query.MethodVersion)
 	}
+	strata := query.ListStrata()
+	if len(b.Strata) != len(strata)-1 {
+		return nil, fmt.Errorf("the attestations cover %d strata, and the answer has %d", 1+len(b.Strata), len(strata))
+	}
+	findings := b.checkStratum(query, &strata[0], b.Sites, roots)
+	for stratumIndex, signed := range b.Strata {
+		for index, further := range b.checkStratum(query, &strata[1+stratumIndex], signed, roots) {
+			if slices.Index(verdictsBySeverity, further.Verdict) > slices.Index(verdictsBySeverity, findings[index].Verdict) {
+				further.Detail = fmt.Sprintf("for %s, %s", strata[1+stratumIndex].Profile, further.Detail)
+				findings[index] = further
+			}
+		}
+	}
+	return findings, nil
+}
+
+// checkStratum compares the statements of signedSites with the sites of stratum.
+func (b *Bundle) checkStratum(
+	inputs *answer.Inputs, stratum *answer.Stratum, signedSites []client.SiteAttestation, roots *x509.CertPool,
+) []Finding {
+	query := *inputs
+	query.Sites = stratum.Sites
 	request := wire.AttestationRequest{
-		QueryHash: wire.NewQueryHash(query.QueryID), ProfileKey: profileKey, CreatedAt: query.CreatedAt.Unix(), Nonce: b.Nonce,
+		QueryHash: wire.NewQueryHash(query.QueryID), ProfileKey: stratum.Profile.Key(), CreatedAt: query.CreatedAt.Unix(), Nonce: b.Nonce,
 	}
 	signedBySite := map[string]client.SiteAttestation{}
-	for _, signed := range b.Sites {
+	for _, signed := range signedSites {
 		signedBySite[signed.Site] = signed
 	}
 	findings, statements := make([]Finding, len(query.Sites)), make([]*Statement, len(query.Sites))
@@ -83,14 +110,14 @@ func (b *Bundle) CheckAnswer(query *answer.Inputs, profileKey string, roots *x50
 		}
 		statements[index] = statement
 	}
-	c := newComparison(query, statements)
+	c := newComparison(&query, statements)
 	for index, statement := range statements {
 		if site := &query.Sites[index]; statement != nil {
 			verdict, detail := c.judgeSite(site, statement)
 			findings[index] = Finding{site.Name, verdict, detail}
 		}
 	}
-	return findings, nil
+	return findings
 }
 
 // comparison tells the gather of an answer from the other submissions of its id, for which the sites were asked too.

@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -39,7 +40,7 @@ func (s *testSite) signStatement() client.SiteAttestation {
 // judgeChangedSite returns the finding on one of three honestly included sites, after change.
 func judgeChangedSite(change func(*testSite)) Finding {
 	authority := require.Value(pki.NewAuthority("test"))
-	query := &answer.Inputs{QueryID: "q", MethodVersion: answer.MethodVersion4, CreatedAt: time.Unix(sentAt, 0), Sites: make([]evidence.SiteResult, 3)}
+	query := &answer.Inputs{QueryID: "q", Profile: profile.Profile{CancerType: "LUAD"}, MethodVersion: answer.MethodVersion4, CreatedAt: time.Unix(sentAt, 0), Sites: make([]evidence.SiteResult, 3)}
 	bundle := &Bundle{QueryID: "q", Nonce: "nonce", RequestedAt: time.Now()}
 	for index, name := range []string{"a", "b", "c"} {
 		totals := evidence.Packet{EvidenceVersion: 1, ReleaseID: evidence.ReleaseID{name[0]}, PatientCount: 9, Responders: []int32{4}, NonResponders: []int32{5}}
@@ -50,7 +51,7 @@ func judgeChangedSite(change func(*testSite)) Finding {
 			query: query, SiteResult: &query.Sites[index], authority: authority, afterSigning: func(*client.SiteAttestation) {},
 			signer: transport.Identity{Role: transport.RoleSite, Name: name, Region: "r"},
 		}
-		site.Request = wire.AttestationRequest{QueryHash: wire.NewQueryHash("q"), ProfileKey: "LUAD", Nonce: "nonce"}
+		site.Request = wire.AttestationRequest{QueryHash: wire.NewQueryHash("q"), ProfileKey: "LUAD|||", Nonce: "nonce"}
 		site.Packets = []SentPacket{{
 			SendTimes: []int64{sentAt}, TotalsDigest: ComputeTotalsDigest(&packet),
 			Digests: []Digest{ComputeDigest(&packet)}, ReducedDigests: []Digest{ComputeDigest(&totals)},
@@ -61,7 +62,7 @@ func judgeChangedSite(change func(*testSite)) Finding {
 		site.Request.CreatedAt = query.CreatedAt.Unix()
 		bundle.Sites = append(bundle.Sites, site.signStatement())
 	}
-	return require.Value(bundle.CheckAnswer(query, "LUAD", pki.NewPool(authority.Certificate)))[0]
+	return require.Value(bundle.CheckAnswer(query, pki.NewPool(authority.Certificate)))[0]
 }
 
 func TestVerdicts(t *testing.T) {

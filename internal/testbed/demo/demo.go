@@ -1,4 +1,4 @@
-// Package demo shows a clear answer, a failed therapy, a broadened variant and regimens on a small synthetic cluster.
+// Package demo shows a suggestion, a rare variant, options and an escalation on a small synthetic cluster.
 package demo
 
 import (
@@ -14,8 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
-// NewOptions returns a cluster whose imports take about a minute of CPU time. A clear lead needs 10 sites,
-// and with a third of the patients the regimens of the last step are not separated.
+// NewOptions returns a cluster whose imports take about a minute of CPU time.
 func NewOptions() localcluster.Options {
 	options := localcluster.NewOptions()
 	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 12, 2, 60_000, 3
@@ -24,43 +23,38 @@ func NewOptions() localcluster.Options {
 }
 
 func newLungProfile(variant string) client.Profile {
-	return client.Profile{CancerType: "LUAD", Biomarkers: []client.Biomarker{{Gene: "EGFR", Variant: variant}}}
+	return client.Profile{CancerType: "LUAD", Biomarkers: []client.Biomarker{{Gene: "EGFR", Variant: variant}}, Stage: "IV", Line: 1}
 }
 
 type step struct {
-	title           string
-	profile         client.Profile
-	hasAllEndpoints bool
-	// isExpected reports whether the result shows what title announces.
-	isExpected func(*consultation.Consultation) bool
+	title   string
+	profile client.Profile
+	// isExpected reports whether the answer shows what title announces.
+	isExpected func(*client.Answer) bool
 }
 
 var steps = []step{
 	{
-		"A common profile, with every outcome: lung adenocarcinoma with EGFR L858R", newLungProfile("L858R"), true,
-		func(c *consultation.Consultation) bool {
-			return c.Exact.Answer.Separation == "clear" && c.Exact.Endpoints != nil
+		"A suggestion: lung adenocarcinoma with EGFR L858R, in the first line", newLungProfile("L858R"),
+		func(answer *client.Answer) bool { return answer.Status == client.StatusSuggestion },
+	},
+	{
+		"A variant that few patients share, pooled with its class: a rare EGFR exon 19 deletion", newLungProfile("L747_A755delinsSKG"),
+		func(answer *client.Answer) bool {
+			return answer.Status == client.StatusSuggestion && answer.Strata[0].Profile.Biomarkers[0].Variant == "exon19del"
 		},
 	},
 	{
-		"After a failed therapy: melanoma with BRAF V600E, which has progressed on dabrafenib and trametinib",
-		client.Profile{CancerType: "SKCM", Biomarkers: []client.Biomarker{{Gene: "BRAF", Variant: "V600E"}}, PriorTherapies: []string{"dabrafenib + trametinib"}}, false,
-		func(c *consultation.Consultation) bool {
-			return slices.ContainsFunc(c.Exact.Answer.Unranked, func(row client.RankedTherapy) bool { return row.Reason == "failed" })
+		"Options without a winner, by regimen: colon cancer with a KRAS alteration, in the first line",
+		client.Profile{
+			CancerType: "COAD", Biomarkers: []client.Biomarker{{Gene: "KRAS"}}, Stage: "IV", Line: 1, TherapyLevel: client.LevelRegimen,
 		},
+		func(answer *client.Answer) bool { return len(answer.LeadingSet) == 0 && len(answer.Options) > 0 },
 	},
 	{
-		"A variant that too few patients share, and the closest evidence: a rare EGFR exon 19 deletion", newLungProfile("L747_A755delinsSKG"), false,
-		func(c *consultation.Consultation) bool {
-			return c.Exact.Answer.Status == client.StatusInsufficientEvidence && c.GetClosest().Answer.Status == client.StatusSuggestion
-		},
-	},
-	{
-		"Regimens in patients with the same history: pancreatic cancer with a KRAS alteration, after gemcitabine",
-		client.Profile{CancerType: "PAAD", Biomarkers: []client.Biomarker{{Gene: "KRAS"}}, After: "gemcitabine", TherapyLevel: client.LevelRegimen}, false,
-		func(c *consultation.Consultation) bool {
-			return slices.Contains(c.Exact.Answer.LeadingSet, "FOLFIRINOX")
-		},
+		"An escalation: retinoblastoma, which too few patients of this network have",
+		client.Profile{CancerType: "RBL", Stage: "IV", Line: 1},
+		func(answer *client.Answer) bool { return slices.Contains(answer.Reasons, "too_few_sites") },
 	},
 }
 
@@ -89,19 +83,14 @@ func Run(ctx context.Context, cluster *manifest.Manifest, output io.Writer) erro
 }
 
 func (s *step) showAnswer(ctx context.Context, apiClient *client.Client, queryID string, output io.Writer) error {
-	interpretation, err := apiClient.InterpretProfile(ctx, s.profile)
-	if err != nil {
-		return err
-	}
-	request := consultation.Request{QueryID: queryID, Interpretation: *interpretation, HasAllEndpoints: s.hasAllEndpoints}
-	result, err := consultation.Build(ctx, request, consultation.NewClientFetch(apiClient, client.Query{}))
+	result, _, err := consultation.Submit(ctx, apiClient, client.Query{ID: queryID, Profile: s.profile})
 	if err != nil {
 		return err
 	}
 	if err := result.WriteText(output); err != nil {
 		return err
 	}
-	if !s.isExpected(result) {
+	if !s.isExpected(result.Exact.Answer) {
 		return fmt.Errorf("the answer of query %s does not show what its title announces", queryID)
 	}
 	return nil

@@ -25,20 +25,21 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 	s.WriteFile("board.csv", header+"A,LUAD,,\nB,LUAD,EGFR L858R,IV\n")
 	s.Run("query --file board.csv --query-id sunday" + connection)
 
-	s.WriteFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
+	s.WriteFile("board.csv", header+"=1+1,LUAD,EGFR L858R,IV\n007,LUAD,EGFR L747_A755delinsSKG,IV\n")
 	export := s.Run("query --file board.csv --therapy-level class --csv --query-id monday" + connection)
 	records := require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
-	if len(records) != 3 || records[1][0] != "'=1+1" || records[2][0] != "'007" || records[2][4] != "insufficient_evidence" || !strings.Contains(records[2][6], "any EGFR exon19del") {
+	if len(records) != 3 || records[1][0] != "'=1+1" || records[2][0] != "'007" || records[2][4] != "suggestion" || !strings.Contains(records[2][8], "egfr_inhibitor") {
 		t.Errorf("the export is %q", records)
 	}
 	if repeated := s.Run("query --file board.csv --therapy-level class --csv --query-id monday" + connection); repeated != export {
 		t.Errorf("the same id gives another export:\n%s", repeated)
 	}
-	asked := s.Run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --broaden --all-endpoints --query-id monday-3" + connection)
-	if read := s.Run("get monday-3 --all" + connection); !strings.HasPrefix(asked, read) || !strings.Contains(read, "monday-3:variant_class:alive_12m") {
+	asked := s.Run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --stage IV --consult --query-id monday-3" + connection)
+	if read := s.Run("get monday-3 --all" + connection); !strings.HasPrefix(asked, read) || !strings.Contains(read, "egfr_inhibitor is suggested") {
 		t.Errorf("query prints:\n%s\nget --all prints:\n%s", asked, read)
 	}
-	s.Run("verify --cluster cluster monday-3:variant_class")
+	s.Run("verify --cluster cluster monday-3")
+	s.RequireFailure("get monday-3:variant_class"+connection, "no answer is saved")
 
 	s.WaitForOutput("get --recent"+connection, "monday-3")
 	if list := s.Run("get --recent --cluster cluster --token-file south"); strings.Contains(list, "monday") {
@@ -46,20 +47,15 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 	}
 	s.RequireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
 
-	// By default, a list is asked by regimen after its latest therapy, and by class too.
+	// By default, a list is asked by regimen. Without a line, it matches the latest therapy.
 	s.WriteFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,,erlotinib\n")
 	export = s.Run("query --file board.csv --csv --query-id tuesday" + connection)
 	records = require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
-	relaxed, read := records[1][6], s.Run("get tuesday-2 --all"+connection)
-	if !strings.Contains(records[1][1], "after erlotinib") || relaxed == "" || !strings.Contains(read, "exact profile: "+relaxed+" ---") {
-		t.Errorf("the export is %q, and get --all prints:\n%s", records, read)
+	if !strings.Contains(records[1][1], "after erlotinib") || !strings.Contains(records[1][1], "by regimen") {
+		t.Errorf("the export is %q", records)
 	}
-	s.Run("verify --cluster cluster tuesday-2:variant_class")
-	s.Run("verify --cluster cluster tuesday-2:variant_class:c")
+	s.Run("verify --cluster cluster tuesday-2")
 	s.WaitForOutput("get --recent"+connection, "tuesday-2")
-	if list := s.Run("get --recent" + connection); strings.Contains(list, "tuesday-2:") {
-		t.Errorf("the recent answers include a further query:\n%s", list)
-	}
 
 	// An answer to another profile under a derived id is no part of the consultation.
 	s.Run("query --cancer-type LUAD --query-id plain" + connection)

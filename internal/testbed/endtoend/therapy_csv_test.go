@@ -43,14 +43,8 @@ func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
 	require.Equal(t, fmt.Sprint(actual), fmt.Sprint(expected))
 	require.Equal(t, fmt.Sprint(readColumns("get 007", columns)), fmt.Sprint(expected))
 
-	s.WriteFile("board.csv", "Label,Cancer type,Findings\n=1+1,LUAD,EGFR L747_A755delinsSKG\n")
+	s.WriteFile("board.csv", "Label,Cancer type,Findings,Stage\n=1+1,LUAD,EGFR L747_A755delinsSKG,IV\n")
 	const listCommand = "query --file board.csv --therapy-level class --query-id monday"
-	rows := readColumns(listCommand, "label relaxed status therapy")
-	require.Equal(t, rows[0], "'=1+1||insufficient_evidence|")
-	require.Equal(t, strings.HasPrefix(rows[1], "'=1+1|") && strings.Contains(rows[1], "any EGFR exon19del"), true)
+	require.Equal(t, readColumns(listCommand, "label status therapy suggested")[0], "'=1+1|suggestion|egfr_inhibitor|yes")
 	require.Equal(t, fmt.Sprint(readColumns("get monday-2 --all", columns)), fmt.Sprint(readColumns(listCommand, columns)))
-
-	broaderID, relaxed, _ := strings.Cut(readColumns(listCommand, "query_id relaxed")[1], "|")
-	require.Equal(t, readColumns("get "+broaderID, "relaxed")[0], relaxed)
-	require.Equal(t, strings.Contains(s.Run("get "+broaderID+" --cluster cluster"), "not this patient's exact profile: "+relaxed), true)
 }
