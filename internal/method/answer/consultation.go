@@ -161,7 +161,7 @@ func newRecordedTherapy(a *eligibility.Assessment, name string, names []string) 
 		UnstatedFinding: a.UnstatedFinding, UnconfirmedFinding: a.UnconfirmedFinding,
 		Objection: a.Objection, ObjectionPartners: selectNames(a.ObjectionPartners), IsAvoidable: a.IsAvoidable,
 		IsMajoritySufficient: a.IsMajoritySufficient, IsAddOn: a.IsAddOn, IsBackbone: a.IsBackbone,
-		ContinuedPartners: selectNames(a.ContinuedPartners),
+		ContinuedPartners: selectNames(a.ContinuedPartners), NeedsMatch: a.NeedsMatch,
 	}
 }
 

@@ -44,6 +44,8 @@ type Therapy struct {
 	Standing string `json:"standing"`
 	// IsTargetShared reports that the therapy is targeted for a finding that the borrowed strata match too, such as a receptor.
 	IsTargetShared bool `json:"target_shared,omitempty"`
+	// NeedsMatch forbids borrowing: the rules allow the therapy only on the results of patients with the findings.
+	NeedsMatch bool `json:"needs_match,omitempty"`
 	// Note and Caution hold sentences for the row.
 	Note    string `json:"note,omitempty"`
 	Caution string `json:"caution,omitempty"`
@@ -82,6 +84,9 @@ const (
 
 // canBorrow reports whether the therapy's results in patients without the finding say anything about those with it.
 func (t *Therapy) canBorrow() bool {
+	if t.NeedsMatch {
+		return false
+	}
 	return t.Standing == standingEligible || t.Standing == standingFailed || t.Standing == standingUnlisted ||
 		t.Standing == standingTargeted && t.IsTargetShared
 }

@@ -61,8 +61,24 @@ func TestPlanHasTheFixedStrata(t *testing.T) {
 		{newReport("", "NTRK1 fusion", 1), "own |NTRK1:fusion|1, any_line |NTRK1:fusion|"},
 		{
 			newReport("COAD", "dMMR; MSI-high; BRAF V600E", 1),
+			"own COADREAD|MSI:high|1, any_line COADREAD|MSI:high|, borrowed COADREAD||1",
+		},
+		{
+			newReport("COAD", "MSI-high; BRAF V600E", 1, "pembrolizumab"),
 			"own COADREAD|BRAF:V600E;MSI:high|1, any_line COADREAD|BRAF:V600E;MSI:high|, borrowed COADREAD||1",
 		},
+		{
+			newReport("LUAD", "EGFR T790M; EGFR E746_A750del", 1, "erlotinib"),
+			"own NSCLC|EGFR:exon19del|1, any_line NSCLC|EGFR:exon19del|, borrowed NSCLC||1",
+		},
+		{
+			newReport("LUAD", "EGFR L858R; MET amplification", 1, "osimertinib"),
+			"own NSCLC|EGFR:L858R;MET:amp|1, any_line NSCLC|EGFR:L858R;MET:amp|, borrowed NSCLC||1",
+		},
+		{newReport("NUTCL", "", 1), "own NUTCL||1, any_line NUTCL||"},
+		{newReport("READ", "NRAS Q61K; TP53 R175H", 1), "own COADREAD|RAS|1, any_line COADREAD|RAS|, borrowed COADREAD||1"},
+		{newReport("PAAD", "KRAS G12D", 1), "own PAAD||1, any_line PAAD||"},
+		{newReport("PAAD", "KRAS G12C", 1), "own PAAD|KRAS:G12C|1, any_line PAAD|KRAS:G12C|, borrowed PAAD||1"},
 		{
 			newReport("COAD", "dMMR", 1),
 			"own COADREAD|MMR:deficient|1, any_line COADREAD|MSI:high|, borrowed COADREAD||1",
@@ -71,7 +87,7 @@ func TestPlanHasTheFixedStrata(t *testing.T) {
 		{newReport("TNBC", "", 1), "own BREAST|ER:negative;ERBB2:negative|1, any_line BREAST|ER:negative;ERBB2:negative|"},
 		{
 			newReport("IDC", "ER 90%; PR 40%; HER2 1+; ESR1 D538G", 1),
-			"own BRCA|ER:positive;ESR1:D538G|1, any_line BRCA|ER:positive;ESR1:D538G|, borrowed BRCA|ER:positive;ERBB2:negative|1",
+			"own BRCA|ER:positive;ESR1|1, any_line BRCA|ER:positive;ESR1|, borrowed BRCA|ER:positive;ERBB2:negative|1",
 		},
 		{withECOG(newReport("PAAD", "", 1), "1"), "own PAAD||1, any_line PAAD||"},
 		{withECOG(newReport("PAAD", "KRAS G12D", 1), "2"), "own PAAD||1|ecog=2+, any_line PAAD|||ecog=2+, borrowed PAAD||1"},

@@ -72,6 +72,9 @@ type Assessment struct {
 	ObjectionPartners uint64
 	// IsAvoidable reports that UnconfirmedFinding rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
 	IsAvoidable bool
+	// NeedsMatch reports that the therapy is allowed only because the counted patients share a finding or the
+	// performance status, so that the results of other patients must not be borrowed for it.
+	NeedsMatch bool
 	// Caution is empty, or sentences that must accompany a suggestion of the therapy.
 	Caution string
 }
@@ -108,6 +111,8 @@ func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 		restrictHiddenRegimens(assessments, therapies, subject)
 	}
 	applyIndications(assessments, evaluations, subject)
+	waiveLaterStandards(assessments, evaluations)
+	markMatchedRows(assessments, evaluations, subject)
 	setCautions(assessments, evaluations, subject)
 	return assessments
 }
@@ -236,7 +241,7 @@ func assessRegimen(components []evaluation) Assessment {
 	for index := range components {
 		part := components[index].assessPart()
 		if part.Note != "" {
-			part.Note = components[index].getName() + ": " + part.Note
+			part.Note = components[index].nameNote(part.Note)
 		}
 		if part.Standing != StandingFailed || !part.IsBackbone {
 			parts, hasActiveDrug = append(parts, part), hasActiveDrug || !components[index].isAddOn()

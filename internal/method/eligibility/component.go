@@ -50,6 +50,14 @@ func (c *component) getName() string {
 	return joinAlternatives(slices.Compact(classes))
 }
 
+// nameNote returns the component's note for a regimen's row, where a pronoun would mean the whole regimen.
+func (c *component) nameNote(note string) string {
+	if predicate, hasPronoun := strings.CutPrefix(note, "It "); hasPronoun {
+		return c.getName() + " " + predicate
+	}
+	return c.getName() + ": " + note
+}
+
 // joinMemberNames returns "" unless members is a proper part of the component. The first member of a class stands for most of it.
 func (c *component) joinMemberNames(members memberSet) string {
 	if members == c.getAllMembers() || c.isClass() && members&1 != 0 {

@@ -49,6 +49,9 @@ type rule struct {
 	UnlessTargeted      bool       `toml:"unless_targeted"`
 	UnlessMatched       bool       `toml:"unless_matched"`
 
+	// MatchedAs is the criterion of a variant group, or empty if its findings are not matched.
+	MatchedAs ruleFinding `toml:"matched_as"`
+
 	// Tumors describes, in a note, the tumors that the rule is about.
 	Tumors string `toml:"tumors"`
 	// Cause is the clause of an objection, or the predicate of a caution.

@@ -15,7 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// RulesVersion identifies rules.toml, indications.toml and their evaluation. The packets document records it beside the assessments.
+// RulesVersion identifies the three rule files and their evaluation. The packets document records it beside the assessments.
 const RulesVersion = "15"
 
 // FormatRulesVersion returns RulesVersion, followed by "+" and the FilesDigest of therapies if they have one.
@@ -31,11 +31,13 @@ var (
 	drugRulesText string
 	//go:embed indications.toml
 	indicationsText string
+	//go:embed strata.toml
+	strataText string
 )
 
-func getRulesText() string { return drugRulesText + indicationsText }
+func getRulesText() string { return drugRulesText + indicationsText + strataText }
 
-// ruleFile is the content of both files. docs/clinical-rules.md describes its keys.
+// ruleFile is the content of the three files. docs/clinical-rules.md describes its keys.
 type ruleFile struct {
 	UnrelatedClasses []string            `toml:"unrelated_classes"`
 	DefiningClasses  []string            `toml:"defining_classes"`
@@ -62,6 +64,8 @@ type ruleFile struct {
 	Backbones          []*rule `toml:"backbone"`
 	Combinations       []*rule `toml:"combination"`
 	Indications        []*rule `toml:"indication"`
+	ParentTypes        []*rule `toml:"parent_type"`
+	VariantGroups      []*rule `toml:"variant_group"`
 
 	// pretreatedTerms holds the qualifiers of the fact is_pretreated, and those of Failures.
 	pretreatedTerms []string
@@ -114,14 +118,16 @@ func DependsOnFinding(lineage []string, finding profile.Biomarker) bool {
 // hasRuleIn reports whether isMatch holds for a rule of any cancer type, or of one in lineage.
 func hasRuleIn(lineage []string, isMatch func(*rule) bool) bool {
 	isInLineage := func(code string) bool { return slices.Contains(lineage, code) }
-	return slices.ContainsFunc(loadRules().listRules(), func(r *rule) bool {
+	return slices.ContainsFunc(append(loadRules().listDrugRules(), loadRules().Indications...), func(r *rule) bool {
 		return (len(r.CancerTypes) == 0 || slices.ContainsFunc(r.CancerTypes, isInLineage)) && isMatch(r)
 	})
 }
 
-func (f *ruleFile) listRules() []*rule { return append(f.listDrugRules(), f.Indications...) }
+func (f *ruleFile) listRules() []*rule {
+	return slices.Concat(f.listDrugRules(), f.Indications, f.ParentTypes, f.VariantGroups)
+}
 
-// listDrugRules returns the rules that can decide which findings are matched: all but the indications.
+// listDrugRules returns the rules of rules.toml, the only ones on which a canonical profile can depend.
 func (f *ruleFile) listDrugRules() []*rule {
 	return slices.Concat(f.Uses, f.ImpliedFindings, f.NegativePredictors, f.RequiredResults, f.Objections, f.Subtypes, f.Equivalents,
 		f.Resistances, f.Orders, f.Retreatments, f.Backbones, f.Combinations, f.Failures, f.Cautions)

@@ -88,7 +88,7 @@ func TestMatchedECOGAllowsTripletsAndReducedRegimens(t *testing.T) {
 
 func TestNoteNamesEachPriorDrugOnce(t *testing.T) {
 	p := profile.Profile{CancerType: "COAD", After: "bevacizumab", PriorTherapies: []string{"bevacizumab"}}
-	require.Equal(t, assessRow(p, "FOLFIRI + aflibercept or ramucirumab").Note, "aflibercept or ramucirumab: It can follow bevacizumab.")
+	require.Equal(t, assessRow(p, "FOLFIRI + aflibercept or ramucirumab").Note, "aflibercept or ramucirumab can follow bevacizumab.")
 }
 
 func TestRegimenForAResistanceVariantHasNoWarning(t *testing.T) {

@@ -117,3 +117,12 @@ func TestObjectionToADrugFollowsOneToEveryTherapy(t *testing.T) {
 	objection := assessRow(p, "letrozole or anastrozole").Objection
 	require.Equal(t, strings.Contains(objection, "adjuvant treatment") && strings.Contains(objection, "first endocrine therapy"), true)
 }
+
+func TestRowThatOnlyAMatchAllowsBorrowsNothing(t *testing.T) {
+	uncommon := profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("EGFR:L861Q"), Line: 2}
+	require.Equal(t, assessRow(uncommon, "pembrolizumab").NeedsMatch, true)
+	require.Equal(t, assessRow(uncommon, "docetaxel").NeedsMatch, false)
+	frail := profile.Profile{CancerType: "PAAD", ECOG: profile.ECOGHigh}
+	require.Equal(t, assessRow(frail, "FOLFIRINOX").NeedsMatch, true)
+	require.Equal(t, assessRow(frail, "gemcitabine").NeedsMatch, false)
+}

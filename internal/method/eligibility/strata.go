@@ -47,3 +47,70 @@ func GetUsualEquivalent(b profile.Biomarker) profile.Biomarker {
 	}
 	return b
 }
+
+// IsTreatedLikeParent reports whether the rules declare that the parent of cancerType can stand in for it.
+func IsTreatedLikeParent(cancerType string) bool {
+	return slices.ContainsFunc(loadRules().ParentTypes, func(r *rule) bool { return slices.Contains(r.CancerTypes, cancerType) })
+}
+
+// FindVariantGroup returns the criterion for the variants that are treated like the canonical finding b in cancerType.
+// It is empty if nearly every such tumor has one of them.
+func FindVariantGroup(cancerType string, b profile.Biomarker, therapies []Therapy) (_ profile.Biomarker, isFound bool) {
+	subject := &patient{lineage: findBuiltinLineage(cancerType, therapies)}
+	for _, group := range loadRules().VariantGroups {
+		if group.containsType(subject) && group.namesFinding(b) {
+			return group.MatchedAs.Biomarker, true
+		}
+	}
+	return profile.Biomarker{}, false
+}
+
+// markMatchedRows sets NeedsMatch for each therapy that a negative predictor would bar if p matched
+// neither its findings nor its performance status, as a borrowed stratum does.
+func markMatchedRows(assessments []Assessment, evaluations [][]evaluation, p *patient) {
+	unmatched := *p
+	unmatched.Biomarkers = nil
+	unmatched.ECOG = ""
+	if p.ECOG != "" {
+		unmatched.Qualifiers = append(slices.Clone(p.Qualifiers), profile.DimensionECOG.FormatQualifier(p.ECOG))
+	}
+	dependsOnMatch := func(r boundRule) bool { return r.UnlessMatched || p.ECOG != "" && len(r.Qualifiers) > 0 }
+	isBarredWithoutMatch := func(e evaluation) bool {
+		if !slices.ContainsFunc(e.negativePredictors, dependsOnMatch) {
+			return false
+		}
+		indicated := e.getIndicatedMembers()
+		barred, _ := e.findPredictedMembers(indicated)
+		e.patient = &unmatched
+		barredWithoutMatch, _ := e.findPredictedMembers(indicated)
+		return barredWithoutMatch&^barred != 0
+	}
+	for index := range assessments {
+		if assessments[index].canRank() {
+			assessments[index].NeedsMatch = slices.ContainsFunc(evaluations[index], isBarredWithoutMatch)
+		}
+	}
+}
+
+// waiveLaterStandards lets a regimen for a matched first choice lead, although another standard's finding is not matched.
+// That standard follows the first choice, so its results would not change the suggestion.
+func waiveLaterStandards(assessments []Assessment, evaluations [][]evaluation) {
+	isFirstChoice := func(index int) bool {
+		return slices.ContainsFunc(evaluations[index], func(e evaluation) bool { return e.isFirstChoice })
+	}
+	hasFirstChoice := false
+	for index := range assessments {
+		isRequired := assessments[index].Standing == StandingTargeted && assessments[index].RequiredFor != ""
+		hasFirstChoice = hasFirstChoice || isRequired && isFirstChoice(index)
+	}
+	for index := range assessments {
+		if hasFirstChoice && assessments[index].Standing != StandingTargeted && !isFirstChoice(index) {
+			assessments[index].RequiredFor = ""
+		}
+	}
+}
+
+// IsResistanceVariant reports whether the canonical finding b makes a tumor resistant to some drugs for its own gene.
+func IsResistanceVariant(b profile.Biomarker) bool {
+	return profile.IsSequenceChange(b) && slices.ContainsFunc(loadRules().Resistances, func(r *rule) bool { return r.namesFinding(b) })
+}
