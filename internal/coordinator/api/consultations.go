@@ -41,9 +41,15 @@ type consultationSubmission struct {
 	Body         consultationRequest
 }
 
-type consultationOutput struct {
-	ServerTiming string `header:"Server-Timing" hidden:"true"`
-	Body         *consultation.Consultation
+// encodeConsultation takes the value of the header Server-Timing, or "".
+func encodeConsultation(result *consultation.Consultation, serverTiming string) (*documentOutput, error) {
+	document, err := result.Encode()
+	if err != nil {
+		return nil, err
+	}
+	encoded := newDocumentOutput(document)
+	encoded.ServerTiming = serverTiming
+	return encoded, nil
 }
 
 func (s *server) registerConsultationOperations() {
@@ -52,15 +58,17 @@ func (s *server) registerConsultationOperations() {
 		Description: "Asks every site once for the patient's strata, and responds after the one answer is saved. " +
 			"Until the network's version is 6, each broader profile and each endpoint is its own saved query instead: " +
 			"after 3 s the response then holds the parts that are saved, with is_incomplete, and repeating the request submits the others.",
-		Errors: []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
+		Responses: describeDocument[consultation.Consultation](s, "The saved answer, with its view."),
+		Errors:    []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
 	}, s.submitConsultation)
 	register(s, access{}, huma.Operation{
 		OperationID: "getConsultation", Method: http.MethodGet, Path: "/v1/queries/{query_id}/consultation", Summary: "Read a saved answer with its saved further queries",
-		Description: "No site is asked.", Errors: []int{http.StatusNotFound},
+		Description: "No site is asked.", Responses: describeDocument[consultation.Consultation](s, "The saved answer, with its view."),
+		Errors: []int{http.StatusNotFound},
 	}, s.getConsultation)
 }
 
-func (s *server) submitConsultation(ctx context.Context, input *consultationSubmission) (*consultationOutput, error) {
+func (s *server) submitConsultation(ctx context.Context, input *consultationSubmission) (*documentOutput, error) {
 	startedAt := slices.MinFunc([]time.Time{getCaller(ctx).receivedAt, getCaller(ctx).getStartTime()}, time.Time.Compare)
 	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(subtractResponseMargin(client.MaxTimeout)))
 	defer cancel()
@@ -84,10 +92,10 @@ func (s *server) submitConsultation(ctx context.Context, input *consultationSubm
 	} else if result, err = s.completeSeries(ctx, &input.Body, result.Exact.Answer, followUps); err != nil {
 		return nil, err
 	}
-	return &consultationOutput{ServerTiming: exact.ServerTiming, Body: result}, nil
+	return encodeConsultation(result, exact.ServerTiming)
 }
 
-func (s *server) getConsultation(ctx context.Context, input *consultationPath) (*consultationOutput, error) {
+func (s *server) getConsultation(ctx context.Context, input *consultationPath) (*documentOutput, error) {
 	exact, err := s.readRecord(ctx, input.QueryID, "answer")
 	if err != nil {
 		return nil, err
@@ -117,18 +125,18 @@ func (s *server) getConsultation(ctx context.Context, input *consultationPath) (
 		result.Origin, result.Exact.Relaxed = origin, relaxed
 	}
 	result.SetFollowUpLinks(links)
-	return &consultationOutput{Body: result}, nil
+	return encodeConsultation(result, "")
 }
 
 // readSingleConsultation returns the consultation whose only part is saved.
-func (s *server) readSingleConsultation(ctx context.Context, saved *answer.Record) (*consultationOutput, error) {
+func (s *server) readSingleConsultation(ctx context.Context, saved *answer.Record) (*documentOutput, error) {
 	links, linkErr := s.readFollowUpLinks(ctx, saved)
 	result, err := consultation.New(saved.AnswerJSON(), s.GetDefinitions().Active.Vocabulary.GetCancerTypeName)
 	if err := cmp.Or(linkErr, err); err != nil {
 		return nil, err
 	}
 	result.SetFollowUpLinks(links)
-	return &consultationOutput{Body: result}, nil
+	return encodeConsultation(result, "")
 }
 
 // newPartReader returns a Fetch that only reads the saved parts of the consultation of exact, which has exactID.

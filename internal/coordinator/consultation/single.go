@@ -1,8 +1,12 @@
 package consultation
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -10,9 +14,9 @@ import (
 
 // New returns the consultation of a saved answer with strata, which is its only part. answerJSON is the saved document.
 func New(answerJSON []byte, getCancerTypeName func(code string) string) (*Consultation, error) {
-	saved, err := (&client.Response{Body: answerJSON}).DecodeAnswer()
-	if err != nil {
-		return nil, err
+	saved := &client.Answer{}
+	if err := jsonv2.Unmarshal(answerJSON, saved); err != nil {
+		return nil, fmt.Errorf("decode the saved answer: %w", err)
 	}
 	c := &Consultation{Profile: saved.Profile, Exact: newResult(part{saved, saved.Profile}), Steps: []Step{}, Notes: []string{}}
 	c.Exact.CancerTypeName = getCancerTypeName(saved.Profile.CancerType)
@@ -37,14 +41,17 @@ func listOtherEndpoints(saved *client.Answer) (endpoints []profile.Endpoint) {
 	return endpoints
 }
 
-// MarshalJSON writes the saved document of a result from New as its answer, so that no member is lost or respelled.
-func (r *Result) MarshalJSON() ([]byte, error) {
-	type members Result
-	if r.answerJSON == nil {
-		return json.Marshal((*members)(r))
+// Encode returns the JSON of c. The answer of a result from New is its saved document, so no member is lost or respelled.
+func (c *Consultation) Encode() ([]byte, error) {
+	if c.Exact.answerJSON == nil {
+		return json.Marshal(c)
 	}
-	return json.Marshal(struct {
-		Answer json.RawMessage `json:"answer"`
-		*members
-	}{r.answerJSON, (*members)(r)})
+	// An encoder would parse the document again, which costs more than all the rest. No string can hold this text unescaped.
+	const answerKey = `"exact":{"answer":`
+	frame, exact := *c, *c.Exact
+	exact.Answer = nil
+	frame.Exact = &exact
+	encoded, err := json.Marshal(&frame)
+	before, after, _ := bytes.Cut(encoded, []byte(answerKey+"null"))
+	return slices.Concat(before, []byte(answerKey), c.Exact.answerJSON, after), err
 }
