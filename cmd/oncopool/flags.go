@@ -49,6 +49,6 @@ func addDefinitionLoaderFlags(command *cobra.Command) func() (*definition.Defini
 }
 
 func addExportFlags(command *cobra.Command, options *importer.Options) {
-	command.Flags().StringVar(&options.Format, "format", "", "csv, cbioportal or fhir (default: by the path)")
+	command.Flags().StringVar(&options.Format, "format", "", "csv, tables, cbioportal or fhir (default: by the path)")
 	command.Flags().StringVar(&options.MappingFile, "mapping", "", "TOML `file` that translates the export's columns, drugs, diagnoses and outcomes")
 }

@@ -39,7 +39,8 @@ type cellParser struct {
 	isParsedAlone    func(string) bool
 	isNetworkTherapy func(string) bool
 	parseECOG        func(string) ecogCell
-	// resolveVitalStatus returns a *review.Item as its error.
+	// resolveVitalStatus and resolveRoute return a *review.Item as their error.
+	resolveRoute       func(string) (string, error)
 	resolveVitalStatus func(string) (mapping.VitalStatus, error)
 	// parseDrugsOfType returns parseDrugs for a cancer type, in which an ambiguous acronym is an unknown drug.
 	parseDrugsOfType func(cancerType string) func(string) *drugCell
@@ -121,6 +122,7 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 			return p.parseDrugs(text)
 		})
 	})
+	p.resolveRoute = memoizeParser(terms.ResolveRoute)
 	p.resolveVitalStatus = memoizeParser(terms.ResolveVitalStatus)
 	parseDiagnosis := p.parseDiagnosis
 	p.parseDiagnosis = func(text string) (notation.Diagnosis, error) {

@@ -3,6 +3,8 @@ package importer
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
@@ -37,6 +39,10 @@ const (
 	columnECOG
 	columnMorphology
 	columnVitalStatus
+	columnRoute
+	columnTumorID
+	columnOriginDay
+	columnBehavior
 	firstDayColumn
 	firstDateColumn = firstDayColumn + dateCount
 	columnCount     = firstDateColumn + dateCount
@@ -70,9 +76,21 @@ var columnSynonyms = [columnCount][]string{
 func listColumnNames(terms *mapping.Mapping, column int) []string {
 	name := mapping.ColumnNames[column]
 	if mapped, isMapped := terms.Columns[name]; isMapped {
-		return []string{mapped}
+		return slices.Compact(append([]string{mapped}, strings.Split(mapped, " | ")...))
 	}
 	return append([]string{name}, columnSynonyms[column]...)
+}
+
+// numberPlaceholder in a value of [columns] stands for 1, 2 and so on, in a row that has several drugs.
+const numberPlaceholder = "{n}"
+
+// listNumberedNames is listColumnNames for the drug with the given number.
+func listNumberedNames(terms *mapping.Mapping, column, number int) []string {
+	names := listColumnNames(terms, column)
+	for index, name := range names {
+		names[index] = strings.ReplaceAll(name, numberPlaceholder, strconv.Itoa(number))
+	}
+	return names
 }
 
 // isDeclaredAbsent reports whether the mapping states that the export has no such column.

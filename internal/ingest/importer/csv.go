@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/omop"
@@ -28,42 +29,77 @@ func readCaseFile(path string, files *inputFiles, terms *mapping.Mapping, result
 }
 
 func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Result) error {
-	limited := &io.LimitedReader{R: rowEndReader{input, &result.ColumnUsage.LastRowEnd}, N: MaxRowSize}
-	buffered := bufio.NewReaderSize(limited, readBufferSize)
-	head, err := buffered.Peek(readBufferSize)
-	if err != nil && !errors.Is(err, io.EOF) {
+	file, err := openCSV(rowEndReader{input, &result.ColumnUsage.LastRowEnd})
+	if err != nil {
 		return err
 	}
-	if bytes.HasPrefix(head, []byte(omop.HeaderPrefix)) {
-		reader := csv.NewReader(buffered)
+	if bytes.HasPrefix(file.head, []byte(omop.HeaderPrefix)) {
+		reader := csv.NewReader(file.buffered)
 		reader.ReuseRecord = true
-		return readOMOP(func() ([]string, error) {
-			limited.N = MaxRowSize + readBufferSize
-			fields, err := reader.Read()
-			if limited.N == 0 {
-				return nil, fmt.Errorf("a row exceeds the limit of %d MiB", MaxRowSize>>20)
-			}
-			return fields, err
-		}, terms, result)
+		return readOMOP(func() ([]string, error) { return file.readFields(reader) }, terms, result)
 	}
-	header, err := findCSVLayout(head, terms)
+	header, err := findCSVLayout(file.head, terms)
 	if err != nil {
 		return err
 	}
 	header.reportUnreadHeadings(terms, result)
-	meanRowSize := max(len(head)/(1+bytes.Count(head, []byte("\n"))), minRowSize)
-	table := newCourseTable("", header.columns, int(min(fileSize/int64(meanRowSize)*9/8, cohort.MaxCourseCount)), terms, result)
-	_, _ = buffered.Discard(header.bodyOffset) // the bytes are buffered
-	reader := newCSVReader(buffered, header.separator)
+	table := newCourseTable("", header.columns, file.estimateRowCount(fileSize), terms, result)
+	err = file.readRecords(header, "", result, func(number int, values *record) error {
+		return table.addRecord(number, values, nil, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return table.addCourses()
+}
+
+// csvFile is a file whose rows are limited to MaxRowSize.
+type csvFile struct {
+	limited  *io.LimitedReader
+	buffered *bufio.Reader
+	// head is the start of the file. It is valid until the first row is read.
+	head []byte
+}
+
+func openCSV(input io.Reader) (file *csvFile, err error) {
+	file = &csvFile{limited: &io.LimitedReader{R: input, N: MaxRowSize}}
+	file.buffered = bufio.NewReaderSize(file.limited, readBufferSize)
+	if file.head, err = file.buffered.Peek(readBufferSize); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return file, err
+}
+
+func (f *csvFile) estimateRowCount(fileSize int64) int {
+	meanRowSize := max(len(f.head)/(1+bytes.Count(f.head, []byte("\n"))), minRowSize)
+	return int(min(fileSize/int64(meanRowSize)*9/8, cohort.MaxCourseCount))
+}
+
+var errRowTooLong = fmt.Errorf("exceeds the limit of %d MiB; check for an unclosed quote", MaxRowSize>>20)
+
+func (f *csvFile) readFields(reader *csv.Reader) ([]string, error) {
+	f.limited.N = MaxRowSize + readBufferSize
+	fields, err := reader.Read()
+	if f.limited.N == 0 {
+		return nil, fmt.Errorf("a row %w", errRowTooLong)
+	}
+	return fields, err
+}
+
+// readRecords calls addRecord for each record below header, and reports the rows that are none.
+func (f *csvFile) readRecords(header *layout, locationPrefix string, result *Result, addRecord func(int, *record) error) error {
+	_, _ = f.buffered.Discard(header.bodyOffset) // the bytes are buffered
+	reader := newCSVReader(f.buffered, header.separator)
+	getLocation := func(number int) string { return locationPrefix + "row " + strconv.Itoa(number) }
+	var values record
 	for rowCount := 0; rowCount <= cohort.MaxCourseCount; rowCount++ {
-		limited.N = MaxRowSize + readBufferSize
-		fields, err := reader.Read()
-		if limited.N == 0 {
-			return fmt.Errorf("a row after %s exceeds the limit of %d MiB; check for an unclosed quote", formatCount(rowCount, "data row"), MaxRowSize>>20)
+		fields, err := f.readFields(reader)
+		if errors.Is(err, errRowTooLong) {
+			return fmt.Errorf("a row after %s %w", formatCount(rowCount, "data row"), errRowTooLong)
 		} else if errors.Is(err, io.EOF) {
-			return table.addCourses()
+			return nil
 		} else if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			result.addError(table.getLocation(header.headerRow+syntax.StartLine), syntax.Err.Error())
+			result.addError(getLocation(header.headerRow+syntax.StartLine), syntax.Err.Error())
 			continue
 		} else if err != nil {
 			return err
@@ -71,9 +107,12 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 			continue
 		}
 		line, _ := reader.FieldPos(0)
+		number := header.headerRow + line
 		if err := header.checkFieldCount(fields); err != nil {
-			result.addError(table.getLocation(header.headerRow+line), err.Error())
-		} else if err := header.addRow(header.headerRow+line, fields, table); err != nil {
+			result.addError(getLocation(number), err.Error())
+		} else if header.isRepeatedHeader(fields) {
+			result.addDropped(getLocation(number), reasonRepeatedHeader)
+		} else if err := header.readRecords(fields, &values, func() error { return addRecord(number, &values) }); err != nil {
 			return err
 		}
 	}

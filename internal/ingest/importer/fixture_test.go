@@ -93,3 +93,19 @@ func checkFuzzResult(t *testing.T, result *Result, err error) {
 		require.NoError(t, err)
 	}
 }
+
+// formatCoursesAndItems returns a line for each course, and then one for each review item.
+func formatCoursesAndItems(result *Result) (text string) {
+	for index, outcomes := range strings.Fields(formatOutcomes(result)) {
+		c := result.Courses[index]
+		text += fmt.Sprintf("%s %s %s/%d %s %s", c.PatientID, c.CancerType, c.Stage, c.Line, strings.Join(c.Drugs, "+"), outcomes)
+		if len(c.Biomarkers) > 0 || c.ECOG != "" {
+			text += fmt.Sprint(" ", c.Biomarkers, c.ECOG)
+		}
+		text += "\n"
+	}
+	for _, entry := range result.ReviewEntries {
+		text += fmt.Sprintf("[%s] %s\n", entry.Table, entry.Key)
+	}
+	return text
+}

@@ -132,7 +132,7 @@ func (r *Result) checkFollowUp() {
 		case isSurvival && ascertainment.DeathsUntil.IsKnown:
 			check.cutoff = cmp.Or(lastDeath, lastContact)
 		case !isSurvival && ascertainment.ExtendsTreatments():
-			check.cutoff = timeline.SelectEarlier(lastDeath, lastContact)
+			check.cutoff = timeline.SelectEarlier(lastDeath, r.followUps.startDays.findLastDay())
 		default:
 			check.cutoff = timeline.Date{}
 		}

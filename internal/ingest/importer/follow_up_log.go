@@ -41,6 +41,8 @@ type followUpLog struct {
 	cellIndexes map[string]int32
 	// deathDays and contactDays count the courses by the day of the death, and by that of a survivor's last contact.
 	deathDays, contactDays dayCounts
+	// startDays counts the courses by their start.
+	startDays dayCounts
 }
 
 // add logs course, and returns its index. recorded is its follow-up before Ascertainment.Apply gave the other two.
@@ -48,6 +50,7 @@ func (l *followUpLog) add(course *cohort.Course, recorded, survival, treatment *
 	if !recorded.Start.IsKnown {
 		return noIndex
 	}
+	l.startDays.add(recorded.Start)
 	cellIndex := l.findCell(course)
 	deaths := &l.cells[cellIndex].deaths
 	if recorded.Death.IsKnown {

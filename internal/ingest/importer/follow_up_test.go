@@ -46,7 +46,7 @@ func simulateCohort(seed uint64, patientCount int) (patients []simulatedPatient)
 func (p simulatedPatient) record(index, visitsEnd, deathsEnd int) modelPatient {
 	lastDay := min(visitsEnd, p.deathDay-1, simulatedExportDay)
 	endDay := p.startDay + (min(p.lastDoseDay, lastDay)-p.startDay)/21*21
-	recorded := modelPatient{id: fmt.Sprint("p", index), cancerType: "LUAD"}
+	recorded := modelPatient{id: strconv.Itoa(index), cancerType: "LUAD"}
 	recorded.courses = []modelCourse{{drugs: []string{p.drug}, startDay: p.startDay, endDay: endDay}}
 	recorded.lastDay = max(endDay, lastDay-int(p.draw*60))
 	recorded.isDeceased = p.deathDay <= min(deathsEnd, simulatedExportDay)
@@ -108,6 +108,9 @@ func readModel(t *testing.T, format string, patients []modelPatient, declaration
 	case FormatCBioPortal:
 		name = ""
 		files = buildStudyFiles(random, patients)
+	case FormatTables:
+		name = ""
+		files = buildTableFiles(random, patients)
 	case FormatFHIR:
 		name = ""
 		files = buildFHIRFiles(random, patients)
@@ -150,9 +153,9 @@ func TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause(t *testing.T) {
 	patients := simulateCohort(1, 1000)
 	for _, kind := range followUpKinds {
 		recorded := kind.export(patients)
-		for _, format := range []string{"dates", FormatFHIR, "days", FormatCBioPortal} {
+		for _, format := range []string{"dates", FormatTables, FormatFHIR, "days", FormatCBioPortal} {
 			name := kind.name + ", " + format
-			hasCalendar := format == "dates" || format == FormatFHIR
+			hasCalendar := format != "days" && format != FormatCBioPortal
 			result := readModel(t, format, recorded, "")
 			switch isWithheld := NewReport(result).Endpoints[aliveIndex].IsWithheld; {
 			case kind.cause == "":
@@ -263,7 +266,8 @@ func TestVitalStatus(t *testing.T) {
 		{withoutDeath, "0,300,Dead 0,300,alive 0,400,1:DECEASED 0,100,D", "", "SSF SSS SSS SFF", ""},
 		{withoutDeath, "0,300, 0,300,Unknown 0,400,lost 0,100,dead", "", "SS- SS- SSS SFF", "the status is unknown"},
 		{withoutDeath, "0,300,0 0,300,1", "[vital_status]\n0 = 'dead'\n1 = 'alive'", "SSF SSS", ""},
-		{withoutDeath, "0,300,dead", "dates.contacts = 'treatments'", "SS-", "the death has no date"},
+		{withoutDeath, "0,0,dead", "", "S--", "the death has no date"},
+		{"end_day," + withoutDeath, "300,0,300,dead 200,0,300,dead", "dates.contacts = 'treatments'", "SS- SSF", "has no date"},
 		{withDeath, "0,,300,dead 0,,300, 0,320,300,dead 0,,400,dead", "", "SS- SSS SSF SSS", "the death has no date"},
 		{withDeath, "0,320,300,alive 0,320,300,", "", "SS- SSF", "is alive but has a date of death"},
 	} {
@@ -279,4 +283,11 @@ func TestVitalStatus(t *testing.T) {
 	rows := strings.Fields(strings.Repeat("0,,500,alive 0,,500,alive 0,200,200,dead 0,,200,dead ", 10))
 	result = require.Value(readCaseText(t, newDatedFile(withDeath, rows...), ""))
 	requireRemark(t, result.Notes, "export", "withholds alive_12m: 10 of 40 courses have an undated or unknown death")
+}
+
+func TestTreatmentsThatLagBehindTheRegisterGiveNoLaterOutcome(t *testing.T) {
+	content := newDatedFile("start_date,death_date,last_contact_date",
+		"2020-01-01,,2022-01-01", "2020-10-01,,2022-01-01", "2020-11-01,2021-12-01,2021-12-01")
+	result := require.Value(readCaseText(t, content, "dates = {"+followUpKinds[1].declaration+"}"))
+	require.Equal(t, formatOutcomes(result), "SSS S-S S-S")
 }

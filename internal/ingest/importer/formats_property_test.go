@@ -194,20 +194,76 @@ func buildFHIRFiles(random *rand.Rand, patients []modelPatient) map[string]strin
 	return map[string]string{"a.ndjson": strings.Join(lines[:len(lines)/2], "\n"), "b.ndjson": strings.Join(lines[len(lines)/2:], "\n")}
 }
 
+// buildTableFiles returns a table of administrations in two files, and tables of the patients and their tumors.
+func buildTableFiles(random *rand.Rand, patients []modelPatient) map[string]string {
+	var patientRows, tumorRows, doseRows [][]string
+	for _, p := range patients {
+		status := map[bool]string{false: "A", true: "D"}[p.isDeceased]
+		death := map[bool]string{true: formatModelDate(p.lastDay + p.deathDelay)}[p.isDeceased]
+		patientRows = append(patientRows, []string{p.id, status, death, formatModelDate(p.lastDay)})
+		biomarkers := map[bool]string{true: "KRAS " + p.change}[p.change != ""]
+		tumorRows = append(tumorRows, []string{p.id, "1", "BCC", "I", ""}, []string{p.id, "2", p.cancerType, "IV", biomarkers})
+		for _, c := range p.courses {
+			setting := map[bool]string{true: "adjuvant"}[c.isAdjuvant]
+			for _, name := range append([]string{"ondansetron"}, c.drugs...) {
+				for day := c.startDay; day <= c.endDay; day += 21 {
+					outcome := map[bool]string{true: c.outcome}[day == c.endDay]
+					doseRows = append(doseRows, []string{p.id, "2", name, formatModelDate(day), setting, outcome})
+				}
+			}
+		}
+	}
+	formatTable := func(header string, rows [][]string) string {
+		return joinRows(append([][]string{strings.Fields(header)}, shuffleItems(random, rows)...), ",")
+	}
+	const doseHeader = "patient_id tumor_id regimen start_date setting outcome"
+	return map[string]string{
+		"patients.csv": formatTable("patient_id vital_status death_date last_contact_date", patientRows),
+		"tumors.csv":   formatTable("patient_id tumor_id cancer_type stage biomarkers", tumorRows),
+		"doses-1.csv":  formatTable(doseHeader, doseRows[:len(doseRows)/2]),
+		"doses-2.csv":  formatTable(doseHeader, doseRows[len(doseRows)/2:]),
+	}
+}
+
+// generatePatients returns 40 patients, and their sorted courses by the rules of docs/import.md.
+func generatePatients(random *rand.Rand) (patients []modelPatient, expected []string) {
+	for index := range 40 {
+		patients = append(patients, generatePatient(random, fmt.Sprint(100+index)))
+		expected = append(expected, patients[index].listExpectedCourses()...)
+	}
+	slices.Sort(expected)
+	return patients, expected
+}
+
+// listStoredCourses returns every field of each course, sorted. Equal results give equal packets.
+func listStoredCourses(result *Result) (lines []string) {
+	for _, course := range result.Courses {
+		course.Drugs = slices.Sorted(slices.Values(course.Drugs))
+		lines = append(lines, fmt.Sprintf("%+v", course))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func requireEqualLines(t *testing.T, name string, actual, expected []string) {
+	t.Helper()
+	listOthers := func(lines, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) })
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s: got the unexpected courses %q, and not %q", name, listOthers(actual, expected), listOthers(expected, actual))
+	}
+}
+
 func TestEveryFormatGivesTheCoursesOfTheModel(t *testing.T) {
 	const originSerial = 42072
 	formatSerial := func(day int) string { return workbooktest.FormatNumber(originSerial+day, workbooktest.StyleDate) }
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var patients []modelPatient
-		var expected []string
-		for index := range 40 {
-			patients = append(patients, generatePatient(random, fmt.Sprint("p", index)))
-			expected = append(expected, patients[index].listExpectedCourses()...)
-		}
-		slices.Sort(expected)
+		patients, expected := generatePatients(random)
 		sheet := workbooktest.Sheet{Name: "Cases", Content: workbooktest.FormatRows(listCaseRows(random, patients, formatSerial)...)}
-		for _, export := range []struct {
+		var stored []string
+		for index, export := range []struct {
 			path  string
 			files map[string]string
 		}{
@@ -215,6 +271,7 @@ func TestEveryFormatGivesTheCoursesOfTheModel(t *testing.T) {
 			{"cases.xlsx", map[string]string{"cases.xlsx": string(workbooktest.BuildFile(t, sheet))}},
 			{"", buildStudyFiles(random, patients)},
 			{"", buildFHIRFiles(random, patients)},
+			{"", buildTableFiles(random, patients)},
 		} {
 			result, err := readFiles(t, export.files, export.path, "")
 			require.NoError(t, getRefusal(result, err))
@@ -223,12 +280,13 @@ func TestEveryFormatGivesTheCoursesOfTheModel(t *testing.T) {
 				c := result.Courses[index]
 				actual = append(actual, fmt.Sprint(c.PatientID, c.CancerType, c.Stage, c.Line, slices.Sorted(slices.Values(c.Drugs)), c.IsCombination, outcomes, fmt.Sprint(c.Biomarkers)))
 			}
-			if slices.Sort(actual); !slices.Equal(actual, expected) {
-				listOthers := func(lines, others []string) []string {
-					return slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) })
-				}
-				t.Fatalf("seed %d, format %s %s: got the unexpected courses %q, and not %q", seed, result.Format, export.path, listOthers(actual, expected), listOthers(expected, actual))
+			slices.Sort(actual)
+			name := fmt.Sprintf("seed %d, format %s %s", seed, result.Format, export.path)
+			requireEqualLines(t, name, actual, expected)
+			if index == 0 {
+				stored = listStoredCourses(result)
 			}
+			requireEqualLines(t, name, listStoredCourses(result), stored)
 		}
 	}
 }

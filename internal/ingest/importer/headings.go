@@ -2,7 +2,6 @@ package importer
 
 import (
 	"fmt"
-	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
@@ -38,7 +37,7 @@ func (l *layout) listUnreadHeadings(header []string, terms *mapping.Mapping) (he
 		isReplaced[foldHeading(name)] = true
 	}
 	for position, heading := range header {
-		if hasText(heading) && !slices.Contains(l.positions[:], position) && !isReplaced[l.foldedHeader[position]] {
+		if hasText(heading) && !l.readsPosition(position) && !isReplaced[l.foldedHeader[position]] {
 			headings = append(headings, heading)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	FormatCSV        = "csv"        // the case file, as CSV or .xlsx: one row per treatment course
 	FormatCBioPortal = "cbioportal" // a study directory
 	FormatFHIR       = "fhir"       // mCODE resources, as a file or a directory of bundles or NDJSON
+	// FormatTables is a directory of CSV files: the treatments, and tables of their patients or tumors.
+	FormatTables = "tables"
 	// FormatOMOP is the output of deploy/omop/cases.sql. It is read as FormatCSV, and recognized by its header.
 	FormatOMOP = "omop"
 )
@@ -63,13 +66,15 @@ func Read(path string, options Options) (*Result, error) {
 		err = fmt.Errorf("the path is a directory, but format %s expects one file", FormatCSV)
 	case result.Format == FormatCSV:
 		err = readCaseFile(path, files, terms, result)
+	case result.Format == FormatTables:
+		err = readJoinedTables(path, files, terms, result)
 	case result.Format == FormatCBioPortal:
 		err = readStudy(path, files, terms, result)
 	case result.Format == FormatFHIR:
 		err = readFHIR(path, files, terms, result)
 		result.declarePatients(terms.Patients)
 	default:
-		return nil, fmt.Errorf("format %q is not supported, expected %s, %s or %s", options.Format, FormatCSV, FormatCBioPortal, FormatFHIR)
+		return nil, fmt.Errorf("format %q is not supported, expected %s, %s, %s or %s", options.Format, FormatCSV, FormatTables, FormatCBioPortal, FormatFHIR)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -98,6 +103,13 @@ func selectFormat(path string, isDirectory bool) string {
 		if strings.HasPrefix(strings.ToLower(entry.Name()), "data_clinical") {
 			return FormatCBioPortal
 		}
+	}
+	isTable := func(entry os.DirEntry) bool { return isTableName(entry.Name()) }
+	canHoldFHIR := func(entry os.DirEntry) bool {
+		return hasFHIRExtension(entry.Name()) || entry.IsDir() && !isSystemDirectory(entry.Name())
+	}
+	if slices.ContainsFunc(entries, isTable) && !slices.ContainsFunc(entries, canHoldFHIR) {
+		return FormatTables
 	}
 	return FormatFHIR
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,12 +23,14 @@ type layout struct {
 	headerRow    int
 	foldedHeader []string
 	positions    [columnCount]int
-	columns      columnSet
-	foundCount   int
+	// furtherPositions has the positions for the second and each later drug of a row with numbered columns.
+	furtherPositions [][columnCount]int
+	columns          columnSet
+	foundCount       int
 	// unreadHeadings lists the headings that name no column of a case file.
 	unreadHeadings []string
-	// err says why the header is not complete.
-	err error
+	// err says why the header is not complete, and ambiguityErr why it cannot even be a part of a case file.
+	err, ambiguityErr error
 	// separator and bodyOffset apply to CSV.
 	separator  rune
 	bodyOffset int
@@ -55,42 +58,83 @@ func (c *columnSet) listMissingColumns(terms *mapping.Mapping) (missingColumns [
 func newLayout(header []string, row int, terms *mapping.Mapping) *layout {
 	l := &layout{headerRow: row, foldedHeader: foldHeader(header)}
 	for column := range columnCount {
-		position, err := findColumn(l.foldedHeader, listColumnNames(terms, column)...)
-		l.positions[column], l.err = position, errors.Join(l.err, err)
+		position, err := findColumn(l.foldedHeader, listNumberedNames(terms, column, 1)...)
+		l.positions[column], l.ambiguityErr = position, errors.Join(l.ambiguityErr, err)
 		if position != absentColumn {
 			l.columns[column] = true
 			l.foundCount++
 		}
 	}
+	l.findFurtherDrugs(terms)
 	l.unreadHeadings = l.listUnreadHeadings(header, terms)
-	if missingColumns := l.columns.listMissingColumns(terms); len(missingColumns) > 0 {
-		var missingNames []string
-		for _, column := range missingColumns {
-			missingNames = append(missingNames, strconv.Quote(listColumnNames(terms, column)[0]))
-		}
-		message := fmt.Sprintf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
-			strings.Join(missingNames, ", "), expectedHeader)
-		l.err = newHeaderError(message, missingColumns, l.unreadHeadings)
-	}
+	l.err = cmp.Or(l.columns.checkComplete(terms, l.unreadHeadings), l.ambiguityErr)
 	if l.err != nil {
 		l.err = fmt.Errorf("row %d: %w", row, l.err)
 	}
 	return l
 }
 
-// addRow passes the fields of a row to table. Absent trailing fields are empty.
-func (l *layout) addRow(number int, fields []string, table *courseTable) error {
-	var values record
-	for column, position := range l.positions {
+// checkComplete returns a *HeaderError if a case file needs further columns than c.
+func (c *columnSet) checkComplete(terms *mapping.Mapping, unreadHeadings []string) error {
+	missingColumns := c.listMissingColumns(terms)
+	if len(missingColumns) == 0 {
+		return nil
+	}
+	var missingNames []string
+	for _, column := range missingColumns {
+		missingNames = append(missingNames, strconv.Quote(listColumnNames(terms, column)[0]))
+	}
+	message := fmt.Sprintf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
+		strings.Join(missingNames, ", "), expectedHeader)
+	return newHeaderError(message, missingColumns, unreadHeadings)
+}
+
+// findFurtherDrugs sets l.furtherPositions.
+func (l *layout) findFurtherDrugs(terms *mapping.Mapping) {
+	const maxDrugCount = 100
+	for number := 2; number <= maxDrugCount && strings.Contains(terms.Columns["regimen"], numberPlaceholder); number++ {
+		var positions [columnCount]int
+		for column := range positions {
+			var err error
+			positions[column], err = findColumn(l.foldedHeader, listNumberedNames(terms, column, number)...)
+			if err != nil && positions[column] != l.positions[column] {
+				l.ambiguityErr = errors.Join(l.ambiguityErr, err)
+			}
+		}
+		if positions[columnRegimen] == absentColumn {
+			return
+		}
+		l.furtherPositions = append(l.furtherPositions, positions)
+	}
+}
+
+// readsPosition reports whether the field at position is a column of the case file.
+func (l *layout) readsPosition(position int) bool {
+	return slices.Contains(l.positions[:], position) ||
+		slices.ContainsFunc(l.furtherPositions, func(positions [columnCount]int) bool { return slices.Contains(positions[:], position) })
+}
+
+// fillRecord sets values to the fields at positions. Absent trailing fields are empty.
+func fillRecord(values *record, fields []string, positions *[columnCount]int) {
+	for column, position := range positions {
+		values[column] = ""
 		if position != absentColumn && position < len(fields) {
 			values[column] = strings.TrimSpace(fields[position])
 		}
 	}
-	if l.isRepeatedHeader(fields) {
-		table.result.addDropped(table.getLocation(number), reasonRepeatedHeader)
-		return nil
+}
+
+// readRecords calls addRecord for the fields of a row, and again for each further drug that they name.
+func (l *layout) readRecords(fields []string, values *record, addRecord func() error) error {
+	fillRecord(values, fields, &l.positions)
+	err := addRecord()
+	for index := 0; index < len(l.furtherPositions) && err == nil; index++ {
+		fillRecord(values, fields, &l.furtherPositions[index])
+		if text := values[columnRegimen]; !mapping.IsMissingValue(text) || statesUnknownDrug(text) {
+			err = addRecord()
+		}
 	}
-	return table.addRecord(number, &values, nil, nil)
+	return err
 }
 
 func (l *layout) isRepeatedHeader(fields []string) bool {

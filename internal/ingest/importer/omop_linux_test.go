@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,7 +73,7 @@ func TestOMOPDatabaseGivesItsCourses(t *testing.T) {
 		files = map[string]string{"cases.csv": runProgram(t, newClient("-f", omopQueryPath))}
 		result = require.Value(readFiles(t, files, "cases.csv", ""))
 		require.NoError(t, result.CheckImportable())
-		require.Equal(t, formatOMOPResult(result), string(require.Value(os.ReadFile("testdata/"+name+".expected.txt"))))
+		require.Equal(t, formatCoursesAndItems(result), string(require.Value(os.ReadFile("testdata/"+name+".expected.txt"))))
 		require.Equal(t, strings.Contains(fmt.Sprint(result.Notes), "lacks the table episode"), name != "omop_account")
 	}
 	// Every treated patient is counted, or has a reason.
@@ -82,7 +83,7 @@ func TestOMOPDatabaseGivesItsCourses(t *testing.T) {
 			t.Errorf("got the dropped rows %v, expected the reason %q", result.Dropped, reason)
 		}
 	}
-	reviewed := formatOMOPResult(require.Value(readFiles(t, files, "cases.csv", `
+	reviewed := formatCoursesAndItems(require.Value(readFiles(t, files, "cases.csv", `
 calls = {"condition_status: Preliminary diagnosis" = "present", "qualifier: Possible" = "ignore"}
 codes = {"Disease suspected: *" = "ignore", P = "ignore", "V: 2" = "death"}
 diagnoses = {2 = "LUSC", C34 = "unknown", "C34.1" = "unknown", "C56.9" = "unknown"}
@@ -97,18 +98,76 @@ drugs = {"Protocol 7" = "docetaxel", XY-123 = "other", "trastuzumab batch b" = "
 	}
 }
 
-// formatOMOPResult returns a line for each course, and then one for each review item.
-func formatOMOPResult(result *Result) (text string) {
-	for index, outcomes := range strings.Fields(formatOutcomes(result)) {
-		c := result.Courses[index]
-		text += fmt.Sprintf("%s %s %s/%d %s %s", c.PatientID, c.CancerType, c.Stage, c.Line, strings.Join(c.Drugs, "+"), outcomes)
-		if len(c.Biomarkers) > 0 || c.ECOG != "" {
-			text += fmt.Sprint(" ", c.Biomarkers, c.ECOG)
+// modelConcepts adds the concepts of formatOMOPStatements to those of testdata/omop.sql.
+const modelConcepts = `
+CREATE TABLE episode (person_id integer, episode_concept_id integer, episode_object_concept_id integer, episode_start_date date, episode_end_date date);
+INSERT INTO concept VALUES (60, '', 'ICDO3', '', '8140/3-C18.7'), (61, '', 'ICDO3', '', '8140/3-C25.0'),
+  (62, 'KRAS protein: Substitution in position 12 of G replaced by D measurement', 'OMOP Genomic', '', ''),
+  (63, 'Treatment intent', 'SNOMED', '', '395077000'), (64, 'Adjuvant - intent', 'SNOMED', '', '373846009'),
+  (65, 'Complete Remission', 'Episode', '', ''), (66, 'Partial Remission', 'Episode', '', ''),
+  (67, 'Stable Disease', 'Episode', '', ''), (68, 'Progression', 'Episode', '', '');
+INSERT INTO concept SELECT 69 + number, name, 'RxNorm', 'Ingredient', '' FROM unnest(
+  ARRAY['capecitabine', 'oxaliplatin', 'pembrolizumab', 'gemcitabine', 'irinotecan', 'sotorasib']) WITH ORDINALITY AS item (name, number);
+INSERT INTO concept_ancestor SELECT unnest(ARRAY[1, concept_id]), concept_id FROM concept WHERE concept_id >= 70;`
+
+// formatOMOPStatements returns the SQL that replaces the patients of a database with modelConcepts.
+func formatOMOPStatements(patients []modelPatient) string {
+	conceptIDs := map[string]int{
+		"LUAD": 20, "COAD": 60, "PAAD": 61, "G12C": 40, "G12D": 62, "CR": 65, "PR": 66, "SD": 67, "PD": 68,
+		"carboplatin": 10, "docetaxel": 12, "capecitabine": 70, "oxaliplatin": 71, "pembrolizumab": 72,
+		"gemcitabine": 73, "irinotecan": 74, "sotorasib": 75,
+	}
+	var text strings.Builder
+	text.WriteString("BEGIN; TRUNCATE condition_occurrence, drug_exposure, measurement, observation, visit_occurrence, death, episode;")
+	for _, p := range patients {
+		insertRow := func(table, values string, day int) {
+			fmt.Fprintf(&text, "INSERT INTO %s VALUES (%s, %s'%s');\n", table, p.id, values, formatModelDate(day))
 		}
-		text += "\n"
+		insertRow("condition_occurrence", fmt.Sprint(conceptIDs[p.cancerType], ", 0, "), -700)
+		insertRow("measurement", "30, NULL, ", -5)
+		insertRow("visit_occurrence", "", p.lastDay)
+		if p.change != "" {
+			insertRow("measurement", fmt.Sprint(conceptIDs[p.change], ", 50, "), 0)
+		}
+		if p.isDeceased {
+			insertRow("death", "", p.lastDay+p.deathDelay)
+		}
+		for _, c := range p.courses {
+			for _, name := range c.drugs {
+				for day := c.startDay; day <= c.endDay; day += 21 {
+					insertRow("drug_exposure", fmt.Sprint(conceptIDs[name], ", "), day)
+				}
+			}
+			if c.isAdjuvant {
+				insertRow("observation", "63, 64, ", c.startDay)
+			}
+			if c.outcome != "" {
+				insertRow("episode", fmt.Sprint(conceptIDs[c.outcome], ", 0, "), c.endDay)
+			}
+		}
 	}
-	for _, entry := range result.ReviewEntries {
-		text += fmt.Sprintf("[%s] %s\n", entry.Table, entry.Key)
+	return text.String() + "COMMIT;"
+}
+
+func TestOMOPGivesTheCoursesOfTheCaseFile(t *testing.T) {
+	newClient := startPostgreSQL(t)
+	runProgram(t, newClient("-v", "ON_ERROR_STOP=1", "-f", "testdata/omop.sql", "-c", modelConcepts))
+	compareFormats := func(name string, patients []modelPatient, declaration string) {
+		loader := newClient("-v", "ON_ERROR_STOP=1")
+		loader.Stdin = strings.NewReader(formatOMOPStatements(patients))
+		runProgram(t, loader)
+		files := map[string]string{"cases.csv": runProgram(t, newClient("-f", omopQueryPath))}
+		result, err := readFiles(t, files, "cases.csv", "dates = {"+declaration+"}")
+		require.NoError(t, getRefusal(result, err))
+		requireEqualLines(t, name, listStoredCourses(result), listStoredCourses(readModel(t, "dates", patients, declaration)))
 	}
-	return text
+	for seed := range uint64(6) {
+		patients, _ := generatePatients(rand.New(rand.NewPCG(seed, 0)))
+		compareFormats(fmt.Sprint("seed ", seed), patients, "deaths_complete = true")
+	}
+	for _, kind := range followUpKinds {
+		recorded := kind.export(simulateCohort(1, 300))
+		compareFormats(kind.name, recorded, "")
+		compareFormats(kind.name+", declared", recorded, kind.declaration)
+	}
 }

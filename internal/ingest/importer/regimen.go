@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -126,7 +127,7 @@ func (row *datedRow) isEarlierLineThan(other *datedRow) bool {
 		return row.statedLine < other.statedLine
 	}
 	mayBeSupportive := row.regimen != nil && row.regimen.MayBeSupportive
-	return !row.isAdjuvant && !mayBeSupportive && hasEndedBy(row.followUp.NextTreatment, other.start)
+	return !row.isAdjuvant && !mayBeSupportive && hasEndedBy(cmp.Or(row.mergedInto, row).followUp.NextTreatment, other.start)
 }
 
 // describeTherapyCell sets what the therapy column adds to the regimen column of row. regimen can be nil.

@@ -56,7 +56,7 @@ func isCourseColumn(column int) bool {
 	if column >= firstDayColumn {
 		return slices.Contains([]int{dateStart, dateNextTreatment, dateEnd}, (column-firstDayColumn)%dateCount)
 	}
-	return slices.Contains([]int{columnLine, columnTherapy, columnOutcome, columnSetting, columnRegimen, columnECOG}, column)
+	return slices.Contains([]int{columnLine, columnTherapy, columnOutcome, columnSetting, columnRegimen, columnECOG, columnRoute}, column)
 }
 
 // listLaterRows returns the rows of one patient that are not known to belong to the first regimen. The result is empty if there is only one regimen.

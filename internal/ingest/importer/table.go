@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -25,14 +26,22 @@ type courseTable struct {
 	*cellParser
 	result         *Result
 	locationPrefix string
-	columns        columnSet
-	defaults       [firstDayColumn]string
-	dates          *dateReader
+	// sources is set for a table of several files, whose row numbers continue each other.
+	sources  []rowSource
+	columns  columnSet
+	defaults [firstDayColumn]string
+	dates    *dateReader
 	// hasDiagnosisNames is set if the cancer type of a row is a name, so that the column is not one of OncoTree codes.
 	hasDiagnosisNames bool
 	// courses holds the course of each row, and becomes Result.Courses without a copy.
 	rows    []tableRow
 	courses []cohort.Course
+}
+
+// rowSource is a file whose rows have numberOffset added to their numbers.
+type rowSource struct {
+	name         string
+	numberOffset int
 }
 
 // tableRow is a parsed row. A dropped row still tells what the patient was given.
@@ -65,6 +74,8 @@ type tableRow struct {
 	// hasUnknownDeath is set if the cell of the death has the word "unknown".
 	hasUnknownDeath bool
 	vitalStatus     mapping.VitalStatus
+	// isOral is set by the route. hasTumorStage is set if the stage is that of the diagnosis, and not of the course.
+	isOral, hasTumorStage bool
 }
 
 func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
@@ -100,6 +111,9 @@ func (t *courseTable) checkDateColumns() {
 }
 
 func (t *courseTable) getLocation(number int) string {
+	if count := sort.Search(len(t.sources), func(index int) bool { return t.sources[index].numberOffset >= number }); count > 0 {
+		return t.sources[count-1].name + " row " + strconv.Itoa(number-t.sources[count-1].numberOffset)
+	}
 	return t.locationPrefix + "row " + strconv.Itoa(number)
 }
 
@@ -149,6 +163,9 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 	row := &t.rows[len(t.rows)-1]
 	if t.columns.hasDate(dateStart) {
 		row.dates = &dateCells{}
+		if t.columns[columnOriginDay] {
+			addOriginDay(fields)
+		}
 		for kind, text := range fields[t.dates.firstColumn:][:dateCount] {
 			if text != "" {
 				row.dates[kind] = t.dates.parseCell(text)
@@ -164,6 +181,7 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 	t.parseVitalStatus(row, fields[columnVitalStatus])
 	t.parseGivenElsewhere(row, fields[columnGivenElsewhere])
 	t.parseTreatment(row, fields)
+	t.parseRoute(row, fields[columnRoute])
 	t.parseLineOfTherapy(row, fields[columnLine])
 	if row.needsResults() {
 		t.parseResults(row, fields)

@@ -162,6 +162,19 @@ func parseDayOffset(text string) timeline.Date {
 	return timeline.NewDay(int32(day))
 }
 
+// addOriginDay moves the days of a course, which count from its origin_day, to the origin of the patient's other days.
+func addOriginDay(fields *record) {
+	origin := parseDayOffset(fields[columnOriginDay])
+	for _, kind := range [...]int{dateStart, dateNextTreatment, dateEnd} {
+		text := &fields[firstDayColumn+kind]
+		if day := parseDayOffset(*text); day.IsKnown && origin.IsKnown {
+			*text = strconv.Itoa(int(origin.First + day.First))
+		} else if day.IsKnown {
+			*text += " without an origin_day" // It is reported as unreadable.
+		}
+	}
+}
+
 // inferConventions sets what only the whole table shows. deaths has one cell per deceased patient.
 func (d *dateReader) inferConventions(deaths []*dateCell) {
 	for order := range d.provenOrders {
@@ -222,6 +235,8 @@ type datedRow struct {
 	// regimen is nil for an undated row. concurrentDrugs holds its drugs, unless the export states where its courses end.
 	regimen         *timeline.Regimen
 	concurrentDrugs []timeline.Drug
+	// mergedInto is the row whose course this row is a part of, or nil.
+	mergedInto *datedRow
 }
 
 // resolveDates validates the dates of row, and reports each one that it cannot use.

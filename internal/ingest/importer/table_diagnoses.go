@@ -12,6 +12,9 @@ import (
 // resolveDiagnosis reads cancer_type as a name, or else with the morphology as ICD codes.
 func (t *courseTable) resolveDiagnosis(row *tableRow, fields *record) (notation.Diagnosis, error) {
 	cells := [2]string{fields[columnCancerType], fields[columnMorphology]}
+	if behavior := fields[columnBehavior]; behavior != "" && len(cells[1]) == len("8140") {
+		cells[1] = strings.TrimSuffix(cells[1]+"/"+normalizeCell(behavior), "/")
+	}
 	diagnosis, err := t.parseDiagnosis(cells[0])
 	if err == nil && cells[1] == "" {
 		return diagnosis, nil

@@ -23,9 +23,16 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 		if !t.columns[columnLine] { // A default does not state that two rows are of one line.
 			line = 0
 		}
+		end := row.end
+		var supplyDayCount int32
+		if row.isOral && !row.start.IsBefore(end) { // The date is that of the dispensing.
+			end = timeline.Date{}
+			supplyDayCount = defaultSupplyDayCount
+		}
 		for _, given := range row.drugs.drugs {
 			administrations = append(administrations, timeline.Administration{
-				Drug: given, Start: row.start, End: row.end, IsAdjuvant: row.isAdjuvant, IsAdvanced: !row.isAdjuvant, Line: line,
+				SupplyDayCount: supplyDayCount,
+				Drug:           given, Start: row.start, End: end, IsAdjuvant: row.isAdjuvant, IsAdvanced: !row.isAdjuvant, Line: line,
 				MayBeSupportive: !row.statesTreatment && t.terms.MayHaveOtherUse(given, row.course.CancerType),
 			})
 		}
@@ -38,6 +45,9 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 	for _, row := range rows {
 		index := slices.Max(regimenIndexes[:len(row.drugs.drugs)])
 		regimenIndexes = regimenIndexes[len(row.drugs.drugs):]
+		if row.hasTumorStage && index != 0 && len(rows) > 1 && row.course.Stage != "IV" {
+			row.course.Stage = "" // It can have changed since the first regimen.
+		}
 		if index < 0 {
 			row.followUp.HasUndatedTreatment = !hasNextColumn && len(rows) > 1
 			continue
@@ -110,6 +120,7 @@ func (row *datedRow) mergeInto(first *datedRow, regimen *timeline.Regimen) bool 
 		row.dropReason = "the row is another drug of the regimen of an earlier row, whose course has the drugs of both"
 		merged.Drugs, merged.IsCombination = slices.Concat(merged.Drugs, added), true
 	}
+	row.mergedInto = first
 	if first.start == row.start {
 		merged.Stage, merged.Biomarkers = cmp.Or(merged.Stage, own.Stage), mergeBiomarkers(merged.Biomarkers, own.Biomarkers)
 		merged.ECOG = cmp.Or(merged.ECOG, own.ECOG)

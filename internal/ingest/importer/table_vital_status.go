@@ -22,8 +22,13 @@ func (t *courseTable) applyVitalStatus(rows []datedRow, stated, lastContact time
 	death timeline.Date, isUndated bool,
 ) {
 	var status mapping.VitalStatus
+	var lastDose timeline.Date
 	for index := range rows {
 		status = max(status, rows[index].vitalStatus)
+		lastDose = timeline.SelectLater(lastDose, rows[index].start)
+		if t.terms.Dates.Contacts == timeline.ContactsAreTreatments {
+			lastDose = timeline.SelectLater(lastDose, rows[index].end)
+		}
 	}
 	hasDeathColumn := t.columns.hasDate(dateDeath)
 	addNote := func(reason string) { t.addCellNote(rows[0].tableRow, columnVitalStatus, reason) }
@@ -37,7 +42,7 @@ func (t *courseTable) applyVitalStatus(rows []datedRow, stated, lastContact time
 		return stated, false
 	case status != mapping.StatusDead:
 		addNote("the status is unknown, so the patient counts as alive only until the last contact")
-	case hasDeathColumn || t.terms.Dates.Contacts == timeline.ContactsAreTreatments || !lastContact.IsKnown:
+	case hasDeathColumn || lastContact == lastDose || !lastContact.IsKnown:
 		addNote("the death has no date, so the patient counts as alive only until the last contact")
 	default: // A registry has one date, that of the last contact or the death.
 		return lastContact, false

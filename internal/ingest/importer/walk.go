@@ -16,7 +16,7 @@ func WalkExport(root string, visit func(name string, entry fs.DirEntry) error) e
 			return err
 		case !entry.IsDir():
 			return visit(name, entry)
-		case strings.ContainsAny(entry.Name()[:1], ".~#@") || slices.Contains([]string{"$RECYCLE.BIN", "System Volume Information", "__MACOSX", "lost+found"}, entry.Name()):
+		case isSystemDirectory(entry.Name()):
 			if err := visit(name, entry); err != nil {
 				return err
 			}
@@ -24,4 +24,9 @@ func WalkExport(root string, visit func(name string, entry fs.DirEntry) error) e
 		}
 		return nil
 	})
+}
+
+func isSystemDirectory(name string) bool {
+	return strings.ContainsAny(name[:1], ".~#@") ||
+		slices.Contains([]string{"$RECYCLE.BIN", "System Volume Information", "__MACOSX", "lost+found"}, name)
 }

@@ -32,7 +32,7 @@ const (
 
 // ColumnNames lists the columns of the case file format.
 var ColumnNames = [...]string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers", "setting", "regimen", "given_elsewhere", "merged_into", "ecog", "morphology",
-	"vital_status",
+	"vital_status", "route", "tumor_id", "origin_day", "behavior",
 	"start_day", "next_treatment_day", "death_day", "last_contact_day", "report_day", "end_day", "birth_day",
 	"start_date", "next_treatment_date", "death_date", "last_contact_date", "report_date", "end_date", "birth_date"}
 
