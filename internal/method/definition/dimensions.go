@@ -72,7 +72,7 @@ func (d *Definition) ProposeAfter(p profile.Profile, priorTherapies []string) st
 		return ""
 	}
 	for _, text := range slices.Backward(priorTherapies) {
-		for _, phaseText := range slices.Backward(splitHistory(text)) {
+		for _, phaseText := range slices.Backward(splitHistory(removeTrialDrugs(text))) {
 			if drugs := d.listAnticancerDrugs(phaseText); len(drugs) > 0 && (phase{text: phaseText}).getPrefix() == "" {
 				return cmp.Or(eligibility.FindDefiningDrug(p, drugs, d.Therapies).AppendAfterValues(nil)...)
 			}

@@ -21,6 +21,7 @@ type findingRole int
 const (
 	roleStandard findingRole = iota // selects a standard of care, whose courses sites count only if it is matched
 	roleDriver                      // selects another therapy, or drives the tumor
+	roleState                       // is a state of the disease, which only the strata with the findings match
 	roleSubtype                     // divides the cancer type, so the borrowed strata match it too
 	roleOther                       // a passenger, or a test result that records often omit
 	roleUsual                       // is in nearly every tumor of the cancer type
@@ -50,7 +51,7 @@ func (d *Definition) chooseCriteria(p profile.Profile) strataCriteria {
 	case len(others) == 1 && others[0].finding.IsAlteration() && slices.Contains(p.Biomarkers, others[0].finding):
 		chosen = others // the clinician asks about this finding, and the rules need not know it
 	}
-	c.findings = listMatchedCriteria(slices.Concat(chosen, byRole[roleSubtype]))
+	c.findings = listMatchedCriteria(slices.Concat(chosen, byRole[roleState], byRole[roleSubtype]))
 	return c
 }
 
@@ -160,6 +161,8 @@ func (d *Definition) computeRating(p profile.Profile, b profile.Biomarker) findi
 	switch {
 	case isInGroup && group == profile.Biomarker{}:
 		rating.role = roleUsual
+	case eligibility.IsDiseaseState(b):
+		rating.role = roleState
 	case eligibility.DividesCancerType(cancerType, b, d.Therapies):
 		rating.role = roleSubtype
 	case !b.IsAlteration(), profile.PredictiveMarkers[b.Gene]:

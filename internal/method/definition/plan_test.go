@@ -75,6 +75,12 @@ func TestPlanHasTheFixedStrata(t *testing.T) {
 			newReport("LUAD", "EGFR L858R; MET amplification", 1, "osimertinib"),
 			"own NSCLC|EGFR:L858R;MET:amp|1, any_line NSCLC|EGFR:L858R;MET:amp|, borrowed NSCLC||1",
 		},
+		{newReport("PRAD", "CRPC", 1), "own PRAD|CRPC:positive|1, any_line PRAD|CRPC:positive|, borrowed PRAD||1"},
+		{
+			newReport("PRAD", "TP53 R175H; CRPC negative; BRCA2 loss", 1),
+			"own PRAD|BRCA2:loss;CRPC:negative|1, any_line PRAD|BRCA2:loss;CRPC:negative|, borrowed PRAD||1",
+		},
+		{newReport("mCRPC", "", 1), "own PROSTATE||1, any_line PROSTATE||"},
 		{newReport("NUTCL", "", 1), "own NUTCL||1, any_line NUTCL||"},
 		{newReport("READ", "NRAS Q61K; TP53 R175H", 1), "own COADREAD|RAS|1, any_line COADREAD|RAS|, borrowed COADREAD||1"},
 		{newReport("PAAD", "KRAS G12D", 1), "own PAAD||1, any_line PAAD||"},

@@ -28,6 +28,24 @@ var (
 
 const laterSettingExpression = `([+/&,]|\b(?:and|plus)\s)\s*(?:as )?(?:palliative|salvage|rechallenge|(?:first|second|third|fourth|1st|2nd|3rd|4th|front)\p{Pd}? ?line)\b`
 
+// trialDrugName is the canonical name of a prior therapy that a trial has left unnamed. It bars no therapy.
+const trialDrugName = "investigational drug"
+
+// trialDrugPattern matches an item of a list that is such a therapy, and has the separators around it as its groups.
+var trialDrugPattern = lazyregexp.New(`(?i)(^|[+/,;&]|\s(?:and|plus|with|then)\s)\s*(?:an? )?` +
+	`(?:(?:investigational|experimental)(?: (?:drug|agent|therapy))?|(?:study|trial) (?:drug|medication)|clinical trial)` +
+	`\s*($|[+/,;&]|\s(?:and|plus|with|then)\s)`)
+
+func removeTrialDrugs(text string) string {
+	if !trialDrugPattern.MatchString(text) {
+		return text
+	}
+	return trimSeparatorsPattern.ReplaceAllString(trialDrugPattern.ReplaceAllString(text, "$1$2"), "")
+}
+
+// trimSeparatorsPattern matches the separators at both ends of a list.
+var trimSeparatorsPattern = lazyregexp.New(`(?i)^(?:[+/,;&\s]|(?:and|plus|with|then)\s)+|(?:[+/,;&\s]|\s(?:and|plus|with|then)\s)+$`)
+
 // maxSeparatorCount bounds the time for one phase.
 const maxSeparatorCount = 16
 
@@ -150,6 +168,13 @@ func (d *Definition) ParsePriorTherapy(text string) ([]string, *profile.FieldErr
 
 func (d *Definition) parsePriorTherapy(text string) (names []string, phases []phase, _ *profile.FieldError) {
 	text = sequenceWordPattern.ReplaceAllString(text, "")
+	if rest := removeTrialDrugs(text); rest != text {
+		var err *profile.FieldError
+		if len(drug.ListNameWords(rest)) > 0 {
+			names, phases, err = d.parsePriorTherapy(rest)
+		}
+		return append(names, trialDrugName), phases, err
+	}
 	if name := d.findTherapy(text); name != "" && (name == text || !drug.HasDividedName(text)) {
 		return []string{name}, []phase{{text, drug.FindListedDrugs(text)}}, nil
 	}

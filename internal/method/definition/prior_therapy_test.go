@@ -92,3 +92,21 @@ func TestAcronymAssumesNoTaxane(t *testing.T) {
 		}
 	}
 }
+
+func TestUnnamedTrialDrugIsAPriorTherapy(t *testing.T) {
+	d := DefaultDefinition()
+	for text, expected := range map[string]string{
+		"Clinical trial":                               "investigational drug",
+		"investigational drug":                         "investigational drug",
+		"capecitabine+investigational":                 "capecitabine, fluoropyrimidine, investigational drug",
+		"eribulin and a study drug":                    "eribulin, investigational drug",
+		"investigational + investigational + eribulin": "eribulin, investigational drug",
+		"adjuvant tamoxifen, trial drug, eribulin":     "adjuvant tamoxifen, eribulin, investigational drug",
+	} {
+		p := require.Value(d.NormalizeProfile(newReport("IDC", "", 0, text), nil))
+		require.Equal(t, strings.Join(p.PriorTherapies, ", "), expected)
+	}
+	_, err := d.NormalizeProfile(newReport("IDC", "", 0, "investigational + xyzzy"), nil)
+	require.ErrorContains(t, err, "xyzzy")
+	require.Equal(t, d.ProposeAfter(profile.Profile{CancerType: "IDC"}, []string{"letrozole", "eribulin + study drug"}), "eribulin")
+}

@@ -31,6 +31,7 @@ type patient struct {
 
 func newPatient(p profile.Profile, therapies []Therapy) *patient {
 	result := &patient{Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), therapies), findings: ListDecisiveFindings(p), therapies: therapies}
+	result.addDiseaseStates()
 	result.implied, _ = findFirst(loadRules().ImpliedFindings, func(r *rule) bool { return r.containsType(result) && r.meetsConditions(result) })
 	result.failures = result.listFailures(therapies)
 	for _, f := range result.failures {

@@ -65,6 +65,7 @@ type ruleFile struct {
 	Combinations       []*rule `toml:"combination"`
 	Indications        []*rule `toml:"indication"`
 	ParentTypes        []*rule `toml:"parent_type"`
+	DiseaseStates      []*rule `toml:"disease_state"`
 	VariantGroups      []*rule `toml:"variant_group"`
 
 	// pretreatedTerms holds the qualifiers of the fact is_pretreated, and those of Failures.
@@ -124,7 +125,7 @@ func hasRuleIn(lineage []string, isMatch func(*rule) bool) bool {
 }
 
 func (f *ruleFile) listRules() []*rule {
-	return slices.Concat(f.listDrugRules(), f.Indications, f.ParentTypes, f.VariantGroups)
+	return slices.Concat(f.listDrugRules(), f.Indications, f.ParentTypes, f.DiseaseStates, f.VariantGroups)
 }
 
 // listDrugRules returns the rules of rules.toml, the only ones on which a canonical profile can depend.

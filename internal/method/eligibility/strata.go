@@ -14,12 +14,14 @@ func ListPossibleLines(p profile.Profile) []int {
 	if p.Line != 0 {
 		return []int{p.Line}
 	}
-	inFirstLine := patient{Profile: p}
+	subject := patient{Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), nil), findings: ListDecisiveFindings(p)}
+	subject.addDiseaseStates()
+	inFirstLine := subject
 	inFirstLine.Line = 1
 	switch {
 	case p.After != "" || inFirstLine.isPretreated():
 		return []int{2, 3}
-	case (&patient{Profile: p}).isPretreated(): // by an adjuvant therapy or a qualifier, which the first line can follow
+	case subject.isPretreated(): // by an adjuvant therapy or a qualifier, which the first line can follow
 		return []int{2, 3, 1}
 	}
 	return []int{1, 2, 3}
@@ -51,6 +53,20 @@ func GetUsualEquivalent(b profile.Biomarker) profile.Biomarker {
 // IsTreatedLikeParent reports whether the rules declare that the parent of cancerType can stand in for it.
 func IsTreatedLikeParent(cancerType string) bool {
 	return slices.ContainsFunc(loadRules().ParentTypes, func(r *rule) bool { return slices.Contains(r.CancerTypes, cancerType) })
+}
+
+// IsDiseaseState reports whether the canonical finding b states the course of a disease, and no property of its genes.
+func IsDiseaseState(b profile.Biomarker) bool {
+	return slices.ContainsFunc(loadRules().DiseaseStates, func(r *rule) bool { return r.namesFinding(b) })
+}
+
+// addDiseaseStates gives p the qualifiers that its findings state, because the rules read only those.
+func (p *patient) addDiseaseStates() {
+	for _, state := range loadRules().DiseaseStates {
+		if state.containsType(p) && slices.ContainsFunc(p.findings, state.namesFinding) {
+			p.Qualifiers = slices.Concat(p.Qualifiers, state.Qualifiers)
+		}
+	}
 }
 
 // FindVariantGroup returns the criterion for the variants that are treated like the canonical finding b in cancerType.

@@ -209,4 +209,6 @@ func CanMeanExon(gene, text string) bool {
 }
 
 // NamesAbnormalResult reports whether the marker's name alone states its abnormal result.
-func NamesAbnormalResult(marker string) bool { return marker == "MSI" || marker == "HRD" }
+func NamesAbnormalResult(marker string) bool {
+	return marker == "MSI" || marker == "HRD" || marker == "CRPC"
+}

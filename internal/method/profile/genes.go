@@ -16,6 +16,7 @@ var MarkerVariants = map[string][]string{
 	"HPV":   {"positive", "negative"},
 	"EBV":   {"positive", "negative"},
 	"1P19Q": {"codeleted", "negative"},
+	"CRPC":  {"positive", "negative"}, // castration resistance at the start of the course
 
 	HormoneReceptor: {"positive", "negative"},
 }
