@@ -25,15 +25,8 @@ func newModel(inputs *Inputs, p *pool, specific therapySet, isSparse bool) *mode
 	for therapy := range specific.all() {
 		m.priorVariances[therapy] = wideEffectSD * wideEffectSD
 	}
-	var iterated [][]hazard.Cell
-	if IsIterative && !isSparse && !p.isMixed && p.maxNoiseVariance == 0 {
-		iterated = hazard.EstimateIteratively(p.tables, len(p.strata), len(inputs.Strata[0].Sites), len(inputs.Therapies))
-	}
 	add := func(totals hazard.Totals, interactionVariance, targetWeight float64) {
 		cells := totals.EstimateCells()
-		if iterated != nil {
-			cells = iterated[len(m.strata)]
-		}
 		for therapy := 0; inputs.isEventSuccess() && therapy < len(cells); therapy++ {
 			cells[therapy].Estimate = -cells[therapy].Estimate
 		}

@@ -9,7 +9,6 @@ import (
 // pool holds the sums over the packets of the deciding strata. No sum depends on the order of the sites.
 type pool struct {
 	strata []pooledStratum
-	tables []hazard.SiteTable
 	// finding has the strata with the findings, own those of the patient's line, and line adds the borrowed ones to own.
 	finding, own, line column
 	// siteCount counts the sites with a packet in any of the strata, and binarySiteCount those with one without a life table.
@@ -101,10 +100,10 @@ func (p *pool) addSite(inputs *Inputs, builder *tableBuilder, siteIndex int) {
 			p.addSpread(packet, given, given&p.borrowable)
 			given &= p.borrowable
 			p.line.addPacket(packet, given, siteIndex)
-			p.addTable(index, siteIndex, builder.build(packet, stratum.ownStratum.getPacket(siteIndex), given))
+			stratum.totals.AddTable(builder.build(packet, stratum.ownStratum.getPacket(siteIndex), given))
 			continue
 		}
-		p.addTable(index, siteIndex, builder.build(packet, nil, given))
+		stratum.totals.AddTable(builder.build(packet, nil, given))
 		p.finding.addPacket(packet, given, siteIndex)
 		p.addExclusions(packet)
 		if stratum.Role != profile.RoleOwn {
@@ -126,17 +125,6 @@ func (p *pool) addSite(inputs *Inputs, builder *tableBuilder, siteIndex int) {
 	}
 	if lacksLifeTable {
 		p.binarySiteCount++
-	}
-}
-
-// IsIterative selects the other estimator, for a comparison.
-var IsIterative = false
-
-func (p *pool) addTable(index, siteIndex int, table *hazard.Table) {
-	p.strata[index].totals.AddTable(table)
-	if IsIterative {
-		p.tables = append(p.tables, hazard.SiteTable{Stratum: index, Site: siteIndex, Table: *table})
-		p.tables[len(p.tables)-1].Entries = append([]hazard.Entry(nil), table.Entries...)
 	}
 }
 
