@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/hazard"
 )
 
@@ -30,6 +31,7 @@ type analysis struct {
 	members, options []int
 	// isByFindings reports that the leader passed the test of the findings alone.
 	isByFindings bool
+	terms        [evidence.MaxTherapyCount]hazard.Term
 }
 
 func newAnalysis(inputs *Inputs, t *tally, p *pool) *analysis {
@@ -138,24 +140,21 @@ func (a *analysis) chooseMembers() {
 	}
 	a.isByFindings = score > findingTestBonus
 	companions := a.getShownCompanions(leader)
+	common := a.findCommon(a.rules.rankable, &shift{})
 	var tied therapySet
 	for therapy := range (a.rules.rankable &^ a.rules.getBlocked() &^ companions &^ (1 << leader)).all() {
-		tied.addIf(therapy, a.canJoin(therapy, leader) && !a.beats(leader, therapy, a.isByFindings, &shift{}))
+		isBeaten := a.beats(leader, therapy, a.isByFindings, &shift{})
+		tied.addIf(therapy, !isBeaten && (common.contains(therapy) || a.canJoin(therapy, leader)))
 	}
 	a.members = slices.Concat([]int{leader}, slices.Collect(companions.all()), a.sortByEffect(tied))
 }
 
-// canJoin reports whether therapy belongs to the set of leader unless that beats it. The evidence can seldom
-// beat an uncommon therapy, so such a one must itself look better than the usual alternatives.
+// canJoin reports whether an uncommon therapy belongs to the set of leader unless that beats it.
+// The evidence can seldom beat such a one, so it must itself look better than the usual alternatives.
 func (a *analysis) canJoin(therapy, leader int) bool {
-	if !a.getSupportCounts(therapy).hasFigures() {
-		return false
-	} else if a.findCommon(a.rules.rankable, &shift{}).contains(therapy) {
-		return true
-	}
 	isUsed := a.support[therapy] >= minMemberCourses && !a.rules.specific.contains(leader)
 	terms := a.listTerms(therapy, a.usage)
-	if !isUsed && !a.rules.specific.contains(therapy) || terms == nil {
+	if !isUsed && !a.rules.specific.contains(therapy) || terms == nil || !a.getSupportCounts(therapy).hasFigures() {
 		return false
 	}
 	difference, _ := a.heard.compare(terms, false)

@@ -10,12 +10,26 @@ import (
 // column holds the unweighted sums of one group of patients, by therapy.
 type column []therapyCounts
 
+// courseCounts holds a number of courses, of which exactCount are in packets without noise.
+type courseCounts struct {
+	courseCount, exactCount int64
+	// noiseVariance sums that of the other packets.
+	noiseVariance int64
+}
+
+func (c *courseCounts) addCourses(count, noiseVariance int64) {
+	c.courseCount += count
+	if noiseVariance == 0 {
+		c.exactCount += count
+	} else {
+		c.noiseVariance += noiseVariance
+	}
+}
+
 // therapyCounts holds the sums of one therapy in a column.
 type therapyCounts struct {
-	successCount, courseCount int64
-	// noiseVariance sums that of the packets, and exactCount the courses of those without noise.
-	noiseVariance, exactCount int64
-	combinationCount          int64
+	courseCounts
+	successCount, combinationCount int64
 	// partnerCounts is nil at regimen level. Otherwise it holds the courses that included each other therapy.
 	partnerCounts []int64
 	// atRisk and events sum the life tables.
@@ -48,24 +62,21 @@ func (c column) addPacket(packet *evidence.Packet, therapies therapySet, siteInd
 		counts := &c[therapy]
 		courseCount := countCourses(packet, therapy)
 		counts.successCount += int64(packet.Responders[therapy])
-		counts.courseCount += courseCount
+		counts.addCourses(courseCount, noiseVariance)
+		counts.combinationCount += int64(evidence.GetCount(packet.CombinationCourses, therapy))
 		counts.offsetKey += releaseID
 		if hasLifeTable(packet) {
 			row := &packet.LifeTable[therapy]
-			for interval := range evidence.IntervalCount {
-				counts.atRisk[interval] += int64(row.AtRisk[interval])
-				counts.events[interval] += int64(row.Events[interval])
-			}
+			counts.atRisk[0] += int64(row.AtRisk[0])
+			counts.atRisk[1] += int64(row.AtRisk[1])
+			counts.atRisk[2] += int64(row.AtRisk[2])
+			counts.events[0] += int64(row.Events[0])
+			counts.events[1] += int64(row.Events[1])
+			counts.events[2] += int64(row.Events[2])
 		}
-		if noiseVariance == 0 {
-			counts.exactCount += courseCount
-			counts.combinationCount += int64(evidence.GetCount(packet.CombinationCourses, therapy))
-		} else if counts.noiseVariance += noiseVariance; courseCount <= 0 || courseCount*courseCount <= 2*noiseVariance {
-			continue
-		}
-		if counts.lastSite <= siteIndex {
+		if courseCount > 0 && courseCount*courseCount > 2*noiseVariance {
+			counts.siteCount += min(siteIndex+1-counts.lastSite, 1)
 			counts.lastSite = siteIndex + 1
-			counts.siteCount++
 		}
 	}
 	for _, pair := range packet.Partners {
@@ -76,7 +87,10 @@ func (c column) addPacket(packet *evidence.Packet, therapies therapySet, siteInd
 }
 
 // countSureCourses returns the number of courses that noise can hardly explain.
-func (c *therapyCounts) countSureCourses() float64 {
+func (c *courseCounts) countSureCourses() float64 {
+	if c.noiseVariance == 0 {
+		return float64(c.exactCount)
+	}
 	lowerBound := float64(c.courseCount) - float64(noiseZ*math.Sqrt(float64(2*c.noiseVariance)))
 	return max(lowerBound, float64(c.exactCount))
 }

@@ -160,13 +160,7 @@ func (m *model) getFit(isOfFindings bool) *hazard.Fit {
 
 // getAlternatives returns the rankable therapies that are no part of the regimen of therapy.
 func (a *analysis) getAlternatives(therapy int) therapySet {
-	alternatives := a.rules.rankable &^ a.rules.companions[therapy] &^ (1 << therapy)
-	for other := range alternatives.all() {
-		if a.rules.companions[other].contains(therapy) {
-			alternatives &^= 1 << other
-		}
-	}
-	return alternatives
+	return a.rules.rankable &^ a.rules.companions[therapy] &^ a.rules.companionOf[therapy] &^ (1 << therapy)
 }
 
 func (a *analysis) sumAlternatives(therapy int, weights []float64) (total float64) {
@@ -177,12 +171,13 @@ func (a *analysis) sumAlternatives(therapy int, weights []float64) (total float6
 }
 
 // listTerms returns the contrast of therapy against the mean of its alternatives under weights, or nil without any.
+// The result is valid until the next call.
 func (a *analysis) listTerms(therapy int, weights []float64) []hazard.Term {
 	total := a.sumAlternatives(therapy, weights)
 	if total == 0 {
 		return nil
 	}
-	terms := append(make([]hazard.Term, 0, a.rules.rankable.count()), hazard.Term{Therapy: therapy, Weight: 1})
+	terms := append(a.terms[:0], hazard.Term{Therapy: therapy, Weight: 1})
 	for other := range a.getAlternatives(therapy).all() {
 		if weights[other] > 0 {
 			terms = append(terms, hazard.Term{Therapy: other, Weight: -weights[other] / total})

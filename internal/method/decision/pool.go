@@ -9,8 +9,10 @@ import (
 // pool holds the sums over the packets of the deciding strata. No sum depends on the order of the sites.
 type pool struct {
 	strata []pooledStratum
-	// finding has the strata with the findings, own those of the patient's line, and line adds the borrowed ones to own.
-	finding, own, line column
+	// finding has the strata with the findings, and line those of the patient's line, with or without them.
+	finding, line column
+	// own counts the courses with the findings in the patient's line.
+	own []courseCounts
 	// siteCount counts the sites with a packet in any of the strata, and binarySiteCount those with one without a life table.
 	siteCount, binarySiteCount int
 	borrowable                 therapySet
@@ -38,7 +40,7 @@ type pooledStratum struct {
 func newPool(inputs *Inputs, usesBorrowed bool) *pool {
 	therapyCount := len(inputs.Therapies)
 	p := &pool{
-		finding: newColumn(inputs), own: newColumn(inputs), line: newColumn(inputs),
+		finding: newColumn(inputs), own: make([]courseCounts, therapyCount), line: newColumn(inputs),
 		isMixed:                !inputs.HasStage || !inputs.HasCancerType,
 		spreads:                make([]spread, therapyCount),
 		excludingPatientCounts: make([]int64, therapyCount), alteredPatientCounts: make([]int64, therapyCount),
@@ -58,7 +60,9 @@ func newPool(inputs *Inputs, usesBorrowed bool) *pool {
 		stratum.courseCounts = make([]int64, therapyCount)
 		p.strata = append(p.strata, stratum)
 	}
-	builder := tableBuilder{inputs: inputs, isMixed: p.isMixed}
+	builder := tableBuilder{
+		isMixed: p.isMixed, isEventSuccess: inputs.isEventSuccess(), usesLifeTables: inputs.usesLifeTables() && !p.isMixed,
+	}
 	for siteIndex := range inputs.Strata[0].Sites {
 		p.addSite(inputs, &builder, siteIndex)
 	}
@@ -111,8 +115,8 @@ func (p *pool) addSite(inputs *Inputs, builder *tableBuilder, siteIndex int) {
 		}
 		for therapy := range given.all() {
 			stratum.courseCounts[therapy] += countCourses(packet, therapy)
+			p.own[therapy].addCourses(countCourses(packet, therapy), int64(packet.NoiseVariance))
 		}
-		p.own.addPacket(packet, given, siteIndex)
 		uncounted := allTherapies
 		if p.hasBorrowed && inputs.findStratum(profile.RoleBorrowed, stratum.Line).getPacket(siteIndex) != nil {
 			uncounted = ^p.borrowable

@@ -52,6 +52,7 @@ func sumOtherEndpoints(inputs *Inputs) (columns []endpointColumn) {
 // setRows sets Ranking, Unranked and Withheld. The options come first, and the other rows follow by their shown counts.
 func (a *analysis) setRows(m *Members, shown therapySet) {
 	otherEndpoints := sumOtherEndpoints(a.inputs)
+	m.Unranked = make([]Row, 0, shown.count())
 	for index, therapy := range a.options {
 		row := a.newRow(therapy, otherEndpoints)
 		if len(a.members) == 0 {

@@ -19,7 +19,8 @@ type rules struct {
 	// rivals holds the frequent therapies that are barred only because their target is unstated.
 	rivals therapySet
 	// companions holds, for each therapy, those from whose results its own cannot be separated.
-	companions [evidence.MaxTherapyCount]therapySet
+	// companionOf is its inverse.
+	companions, companionOf [evidence.MaxTherapyCount]therapySet
 }
 
 // getBlocked returns the therapies that are compared, and cannot be suggested.
@@ -39,6 +40,9 @@ func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
 		r.eligible.addIf(index, therapy.Standing == standingEligible || r.targeted.contains(index) || isMajority)
 		backbones.addIf(index, therapy.IsBackbone)
 		r.companions[index] = findCompanions(p.getPractice(index), therapy.IsAddOn, shift)
+		for companion := range r.companions[index].all() {
+			r.companionOf[companion].addIf(index, true)
+		}
 		if therapy.UnstatedFinding != "" {
 			alteredCount := p.alteredPatientCounts[index]
 			sitesAgree := shift.exceeds(alteredCount, p.excludingPatientCounts[index], minAlteredAgreement)

@@ -8,9 +8,9 @@ import (
 
 // tableBuilder converts packets to the tables of package hazard. It reuses one table.
 type tableBuilder struct {
-	inputs  *Inputs
-	isMixed bool
-	table   hazard.Table
+	isMixed, isEventSuccess, usesLifeTables bool
+	table                                   hazard.Table
+	entries                                 [evidence.MaxTherapyCount]hazard.Entry
 }
 
 // isEventSuccess reports whether the tables count successes. A response is an event, and so is the next treatment or
@@ -22,7 +22,7 @@ func (inputs *Inputs) isEventSuccess() bool {
 // build returns the counts of therapies in packet, less those in subtrahend unless that is nil.
 func (b *tableBuilder) build(packet, subtrahend *evidence.Packet, therapies therapySet) *hazard.Table {
 	b.table = hazard.Table{
-		Entries: b.table.Entries[:0], IntervalCount: 1, IsStratified: b.isMixed,
+		Entries: b.entries[:0], IsStratified: b.isMixed,
 		NoiseVariance: packet.NoiseVariance, PatientCount: packet.PatientCount,
 	}
 	if subtrahend != nil {
@@ -33,7 +33,7 @@ func (b *tableBuilder) build(packet, subtrahend *evidence.Packet, therapies ther
 	if b.table.NoiseVariance > 0 && (b.isMixed || b.table.PatientCount <= 0) {
 		return &b.table
 	}
-	if b.inputs.usesLifeTables() && !b.isMixed {
+	if b.usesLifeTables {
 		// The courses of a life table are older than those of a binary packet, so neither contains the other.
 		if subtrahend != nil && hasLifeTable(packet) != hasLifeTable(subtrahend) {
 			return &b.table
@@ -42,11 +42,14 @@ func (b *tableBuilder) build(packet, subtrahend *evidence.Packet, therapies ther
 			return &b.table
 		}
 	}
+	count := 0
 	for therapy := range therapies.all() {
-		if entry := b.buildBinaryEntry(packet, subtrahend, therapy); entry.AtRisk[0] != 0 || entry.Events[0] != 0 {
-			b.table.Entries = append(b.table.Entries, entry)
+		entry := &b.entries[count]
+		if b.setBinaryEntry(entry, packet, subtrahend, therapy); entry.AtRisk[0] != 0 || entry.Events[0] != 0 {
+			count++
 		}
 	}
+	b.table.Entries = b.entries[:count]
 	return &b.table
 }
 
@@ -58,22 +61,27 @@ func (inputs *Inputs) usesLifeTables() bool {
 func hasLifeTable(packet *evidence.Packet) bool { return len(packet.LifeTable) > 0 }
 
 func (b *tableBuilder) addLifeTableEntries(packet, subtrahend *evidence.Packet, therapies therapySet) {
-	b.table.IntervalCount = evidence.IntervalCount
+	b.table.IsLifeTable = true
+	count := 0
 	for therapy := range therapies.all() {
-		row := &packet.LifeTable[therapy]
-		entry := hazard.Entry{Therapy: therapy, AtRisk: row.AtRisk, Events: row.Events}
-		if subtrahend != nil {
-			own := &subtrahend.LifeTable[therapy]
-			for interval := range evidence.IntervalCount {
-				entry.AtRisk[interval] = max(row.AtRisk[interval]-own.AtRisk[interval], 0)
-				entry.Events[interval] = min(max(row.Events[interval]-own.Events[interval], 0), entry.AtRisk[interval])
-			}
+		entry := &b.entries[count]
+		count++
+		entry.Therapy = int32(therapy)
+		entry.AtRisk = packet.LifeTable[therapy].AtRisk
+		entry.Events = packet.LifeTable[therapy].Events
+		if subtrahend == nil || subtrahend.LifeTable[therapy].AtRisk[0] == 0 {
+			continue
 		}
-		b.table.Entries = append(b.table.Entries, entry)
+		own := &subtrahend.LifeTable[therapy]
+		for interval := range evidence.IntervalCount {
+			entry.AtRisk[interval] = max(entry.AtRisk[interval]-own.AtRisk[interval], 0)
+			entry.Events[interval] = min(max(entry.Events[interval]-own.Events[interval], 0), entry.AtRisk[interval])
+		}
 	}
+	b.table.Entries = b.entries[:count]
 }
 
-func (b *tableBuilder) buildBinaryEntry(packet, subtrahend *evidence.Packet, therapy int) hazard.Entry {
+func (b *tableBuilder) setBinaryEntry(entry *hazard.Entry, packet, subtrahend *evidence.Packet, therapy int) {
 	successCount := packet.Responders[therapy]
 	failureCount := packet.NonResponders[therapy]
 	if subtrahend != nil {
@@ -85,14 +93,14 @@ func (b *tableBuilder) buildBinaryEntry(packet, subtrahend *evidence.Packet, the
 		successCount = max(successCount, 0)
 		failureCount = max(failureCount, 0)
 	}
-	entry := hazard.Entry{Therapy: therapy}
+	*entry = hazard.Entry{Therapy: int32(therapy)}
 	entry.AtRisk[0] = successCount + failureCount
 	entry.Events[0] = failureCount
-	if b.inputs.isEventSuccess() {
+	if b.isEventSuccess {
 		entry.Events[0] = successCount
 	}
 	if !b.isMixed {
-		return entry
+		return
 	}
 	excess := evidence.GetCount(packet.Excess, therapy)
 	overlap := evidence.GetCount(packet.Overlap, therapy)
@@ -100,10 +108,9 @@ func (b *tableBuilder) buildBinaryEntry(packet, subtrahend *evidence.Packet, the
 		overlap = max(overlap-evidence.GetCount(subtrahend.Overlap, therapy), 0)
 		excess = min(max(excess-evidence.GetCount(subtrahend.Excess, therapy), -overlap), overlap)
 	}
-	if !b.inputs.isEventSuccess() {
+	if !b.isEventSuccess {
 		excess = -excess
 	}
-	entry.Excess = float64(excess) / evidence.StratumScale
-	entry.Overlap = float64(overlap) / evidence.StratumScale
-	return entry
+	entry.Excess = excess
+	entry.Overlap = overlap
 }

@@ -24,5 +24,3 @@ func ComputeCriticalZ(alpha float64) float64 {
 	denominator := 1 + float64(t*(1.432788+float64(t*(0.189269+float64(t*0.001308)))))
 	return t - numerator/denominator
 }
-
-func roundHalfUp(value float64) int64 { return int64(math.Floor(value + 0.5)) }

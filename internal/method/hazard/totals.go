@@ -1,11 +1,15 @@
 package hazard
 
-import "math"
+import (
+	"math"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
 
 // Constants on which saved answers depend.
 const (
 	// MaxIntervalCount is the number of intervals of a life table.
-	MaxIntervalCount = 3
+	MaxIntervalCount = evidence.IntervalCount
 	// SiteVariance is that of a therapy's log hazard between sites. It limits a site to the weight of 25 events.
 	SiteVariance = 0.04
 	// PoolingCourses is the size at which a packet's own baseline and the shared one have equal weights.
@@ -25,19 +29,23 @@ const (
 	slotCount = slotFirstInterval + MaxIntervalCount
 )
 
-// Entry holds the counts of one therapy in a Table.
+// Entry holds the counts of one therapy in a Table. A binary table has only the first interval.
 type Entry struct {
-	Therapy        int
 	AtRisk, Events [MaxIntervalCount]int32
-	// Excess and Overlap are in courses, and only set in a table with IsStratified.
-	Excess, Overlap float64
+	Therapy        int32
+	// Excess and Overlap are those of a packet, and only set in a table with IsStratified.
+	Excess, Overlap int32
+}
+
+// getExposure returns twice the time at risk in interval, with each event at its midpoint.
+func (e *Entry) getExposure(interval int) int64 {
+	return 2*int64(e.AtRisk[interval]) - int64(e.Events[interval])
 }
 
 // Table is one site's counts in one stratum. It can omit the therapies without courses.
 type Table struct {
-	Entries []Entry
-	// IntervalCount is 1 for a binary outcome, and otherwise MaxIntervalCount.
-	IntervalCount int
+	Entries     []Entry
+	IsLifeTable bool
 	// IsStratified marks a binary table that mixes stages or cancer types, so that only Excess compares therapies.
 	IsStratified bool
 	// NoiseVariance is that of each count of a binary table, and PatientCount stands for its size if that is positive.
@@ -68,67 +76,64 @@ func (totals Totals) Add(other Totals) {
 
 // AddTable adds one site's expert. A large table compares its therapies with each other, which removes the site's own
 // level. A small one can hardly do so, and is compared with the baseline of all small ones.
+// This is most of the time of a decision, so the three intervals are spelled out.
 func (totals Totals) AddTable(table *Table) {
-	var events, exposure [MaxIntervalCount]int64
-	var courseCount int64
+	var sum Entry
 	for index := range table.Entries {
 		entry := &table.Entries[index]
-		courseCount += int64(entry.AtRisk[0])
-		for interval := range MaxIntervalCount {
-			events[interval] += int64(entry.Events[interval])
-			exposure[interval] += entry.getExposure(interval)
-		}
+		sum.AtRisk[0] += entry.AtRisk[0]
+		sum.AtRisk[1] += entry.AtRisk[1]
+		sum.AtRisk[2] += entry.AtRisk[2]
+		sum.Events[0] += entry.Events[0]
+		sum.Events[1] += entry.Events[1]
+		sum.Events[2] += entry.Events[2]
 	}
 	if table.IsStratified {
-		totals.addComparisons(table, float64(events[0]), float64(courseCount))
+		totals.addComparisons(table, float64(sum.Events[0]), float64(sum.AtRisk[0]))
 		return
 	}
 	var baseline [MaxIntervalCount]float64
 	for interval := range baseline {
-		baseline[interval] = min(float64(max(events[interval], 0))/float64(max(exposure[interval], 1)), 1)
+		eventCount := max(int64(sum.Events[interval]), 0)
+		exposure := max(sum.getExposure(interval), eventCount, 1)
+		baseline[interval] = float64(eventCount) / float64(exposure)
 	}
-	size := float64(courseCount)
-	noisyWeight := 0.0
+	size := float64(sum.AtRisk[0])
+	variance, constantTerm := SiteVariance, 1.0
 	if table.NoiseVariance > 0 {
 		// A weight that depends on noisy counts would bias the sums. A typical therapy has an eighth as many events.
 		size = float64(table.PatientCount)
 		typicalEvents := float64(size / 8)
-		noisyWeight = 1 / (1 + float64(SiteVariance*typicalEvents) + float64(table.NoiseVariance)/typicalEvents)
+		variance = 0
+		constantTerm = 1 + float64(SiteVariance*typicalEvents) + float64(table.NoiseVariance)/typicalEvents
+		noiseVariance := int64(float64(weightScale*float64(table.NoiseVariance)) / float64(constantTerm*constantTerm))
+		for index := range table.Entries {
+			totals[table.Entries[index].Therapy].noiseVariance += noiseVariance
+		}
 	}
 	sharedShare := PoolingCourses * PoolingCourses / (PoolingCourses*PoolingCourses + float64(size*size))
 	firstSlot := slotBinary
-	if table.IntervalCount > 1 {
+	if table.IsLifeTable {
 		firstSlot = slotFirstInterval
 	}
 	for index := range table.Entries {
 		entry := &table.Entries[index]
 		sums := &totals[entry.Therapy]
-		expected := 0.0
-		var observed int64
-		for interval := range table.IntervalCount {
-			expected += float64(float64(entry.getExposure(interval)) * baseline[interval])
-			observed += int64(entry.Events[interval])
-		}
-		weight := noisyWeight
-		if table.NoiseVariance > 0 {
-			sums.noiseVariance += roundHalfUp(float64(weight * weight * float64(table.NoiseVariance) * weightScale))
-		} else {
-			weight = 1 / (1 + float64(SiteVariance*expected))
-		}
-		sharedWeight := roundHalfUp(float64(weight * sharedShare * weightScale))
-		ownWeight := roundHalfUp(float64(weight*weightScale)) - sharedWeight
-		sums.events[slotOwnBaseline] += ownWeight * observed
-		sums.exposure[slotOwnBaseline] += roundHalfUp(float64(float64(2*ownWeight) * expected))
-		for interval := range table.IntervalCount {
-			sums.events[firstSlot+interval] += sharedWeight * int64(entry.Events[interval])
-			sums.exposure[firstSlot+interval] += sharedWeight * entry.getExposure(interval)
-		}
+		first, second, third := entry.getExposure(0), entry.getExposure(1), entry.getExposure(2)
+		expected := float64(float64(first)*baseline[0]) + float64(float64(second)*baseline[1]) +
+			float64(float64(third)*baseline[2])
+		weight := weightScale / (constantTerm + float64(variance*expected))
+		sharedWeight := int64(weight * sharedShare)
+		ownWeight := int64(weight) - sharedWeight
+		sums.events[slotOwnBaseline] += ownWeight * int64(entry.Events[0]+entry.Events[1]+entry.Events[2])
+		sums.exposure[slotOwnBaseline] += int64(float64(2*ownWeight) * expected)
+		sums.events[firstSlot] += sharedWeight * int64(entry.Events[0])
+		sums.exposure[firstSlot] += sharedWeight * first
+		sums.events[slotFirstInterval+1] += sharedWeight * int64(entry.Events[1])
+		sums.exposure[slotFirstInterval+1] += sharedWeight * second
+		sums.events[slotFirstInterval+2] += sharedWeight * int64(entry.Events[2])
+		sums.exposure[slotFirstInterval+2] += sharedWeight * third
 	}
-}
-
-// getExposure returns twice the time at risk in interval, with each event at its midpoint.
-func (e *Entry) getExposure(interval int) int64 {
-	return 2*int64(e.AtRisk[interval]) - int64(e.Events[interval])
 }
 
 // addComparisons adds only the courses that the site could compare with another therapy in the same stage and line.
@@ -136,11 +141,13 @@ func (totals Totals) addComparisons(table *Table, eventCount, courseCount float6
 	for index := range table.Entries {
 		entry := &table.Entries[index]
 		ownCount := float64(entry.AtRisk[0])
-		comparableCount := min(float64(entry.Overlap*courseCount)/max(courseCount-ownCount, 1), ownCount)
+		overlap := float64(float64(entry.Overlap) / evidence.StratumScale)
+		excess := float64(float64(entry.Excess) / evidence.StratumScale)
+		comparableCount := min(float64(overlap*courseCount)/max(courseCount-ownCount, 1), ownCount)
 		expected := float64(comparableCount*eventCount) / courseCount
 		weight := weightScale / (1 + float64(SiteVariance*expected))
-		totals[entry.Therapy].events[slotOwnBaseline] += roundHalfUp(float64(weight * (expected + entry.Excess)))
-		totals[entry.Therapy].exposure[slotOwnBaseline] += roundHalfUp(float64(2 * weight * expected))
+		totals[entry.Therapy].events[slotOwnBaseline] += int64(weight * (expected + excess))
+		totals[entry.Therapy].exposure[slotOwnBaseline] += int64(2 * weight * expected)
 	}
 }
 
