@@ -146,7 +146,7 @@ func (a *analysis) chooseMembers() {
 		isBeaten := a.beats(leader, therapy, a.isByFindings, &shift{})
 		tied.addIf(therapy, !isBeaten && (common.contains(therapy) || a.canJoin(therapy, leader)))
 	}
-	a.members = slices.Concat([]int{leader}, slices.Collect(companions.all()), a.sortByEffect(tied))
+	a.members = slices.Concat([]int{leader}, slices.Collect(companions.all()), a.sortTier(tied))
 }
 
 // canJoin reports whether an uncommon therapy belongs to the set of leader unless that beats it.
@@ -174,11 +174,18 @@ func (a *analysis) getShownCompanions(therapy int) (companions therapySet) {
 	return companions
 }
 
-// sortByEffect returns therapies by their posterior means, best first.
-func (a *analysis) sortByEffect(therapies therapySet) []int {
-	fit := a.model.getFit(a.isByFindings)
+// sortTier returns therapies by their posterior means if each has ampleCourses, and otherwise by their usage.
+// Among fewer courses, an order by outcomes would be mostly chance, and one patient could change it.
+func (a *analysis) sortTier(therapies therapySet) []int {
+	isAmple := true
+	for therapy := range therapies.all() {
+		isAmple = isAmple && a.support[therapy] >= ampleCourses
+	}
 	return slices.SortedStableFunc(therapies.all(), func(first, second int) int {
-		return cmp.Compare(fit.GetMean(first), fit.GetMean(second))
+		if isAmple {
+			return cmp.Compare(a.model.pooledFit.GetMean(first), a.model.pooledFit.GetMean(second))
+		}
+		return cmp.Compare(a.usage[second], a.usage[first])
 	})
 }
 
@@ -198,8 +205,8 @@ func (a *analysis) chooseOptions() {
 	for therapy := range usual.all() {
 		if terms := a.listTerms(therapy, a.findingWeights); terms != nil && a.findingCourses[therapy] >= minRowCourses {
 			difference, deviation := a.heard.compare(terms, true)
-			ahead.addIf(therapy, -difference >= float64(tieZ*deviation))
-			behind.addIf(therapy, difference >= float64(tieZ*deviation))
+			ahead.addIf(therapy, -difference >= float64(orderZ*deviation) || a.heard.testFindings(therapy) > 0)
+			behind.addIf(therapy, difference >= float64(orderZ*deviation))
 		}
 	}
 	a.options = slices.Clone(a.members)
@@ -207,7 +214,7 @@ func (a *analysis) chooseOptions() {
 		candidates & a.rules.specific, candidates &^ usual &^ a.rules.specific,
 		outstanding, ahead, usual &^ ahead &^ behind, behind,
 	} {
-		a.options = append(a.options, a.sortByEffect(tier)...)
+		a.options = append(a.options, a.sortTier(tier)...)
 	}
 }
 

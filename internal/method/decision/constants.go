@@ -51,6 +51,8 @@ const (
 	// A therapy joins the leading set unless the leader beats it by tieZ. An uncommon one needs minMemberCourses.
 	tieZ             = 1.28
 	minMemberCourses = 20
+	// An option precedes or follows the others if the patients with the findings put it ahead or behind by orderZ.
+	orderZ = 1.96
 	// A therapy reaches a line if its share there is minReachRatio of that in all possible lines. A leader that is not
 	// targeted must reach minLineReach of the courses, and minStageReach of those in a profile without a cancer type or stage.
 	minReachRatio = 0.2
@@ -78,6 +80,8 @@ const (
 	// offsetZ is the deviation of a rate's offset in sampling deviations, which are limited to maxOffsetCourses outcomes.
 	offsetZ          = 1.25
 	maxOffsetCourses = 10
+	// countOnlyOffsetZ replaces offsetZ below minRateCourses, where one outcome weighs most and no display shows the rate.
+	countOnlyOffsetZ = 2.5
 	// curveOffsetRatio scales the further offset of the points at 3 and 12 months.
 	curveOffsetRatio = 0.7
 	intervalZ        = 1.96
@@ -103,12 +107,13 @@ var getMethodJSON = sync.OnceValue(func() []byte {
 		{"alpha", alpha}, {"sparse_alpha", sparseAlpha}, {"sparse_courses", sparseCourses},
 		{"max_finding_test_courses", maxFindingTestCourses}, {"min_finding_courses", minFindingCourses},
 		{"max_hazard_ratio", maxHazardRatio}, {"clear_hazard_ratio", clearHazardRatio}, {"ample_courses", ampleCourses},
-		{"ample_sites", ampleSites}, {"tie_z", tieZ}, {"min_member_courses", minMemberCourses},
+		{"ample_sites", ampleSites}, {"tie_z", tieZ}, {"min_member_courses", minMemberCourses}, {"order_z", orderZ},
 		{"min_reach_ratio", minReachRatio}, {"min_line_reach", minLineReach}, {"min_stage_reach", minStageReach},
 		{"rare_share", rareShare}, {"max_objected_share", maxObjectedShare}, {"min_altered_share", minAlteredShare},
 		{"min_altered_agreement", minAlteredAgreement}, {"min_rival_share", minRivalShare}, {"missing_z", missingZ},
 		{"practice_variance", practiceVariance}, {"rare_site_count", rareSiteCount}, {"offset_z", offsetZ},
-		{"max_offset_courses", maxOffsetCourses}, {"curve_offset_ratio", curveOffsetRatio},
+		{"max_offset_courses", maxOffsetCourses}, {"count_only_offset_z", countOnlyOffsetZ},
+		{"curve_offset_ratio", curveOffsetRatio},
 		{"interval_z", intervalZ}, {"noise_z", noiseZ},
 	} {
 		buffer = strconv.AppendFloat(append(buffer, `,"`+constant.name+`":`...), constant.value, 'f', -1, 64)

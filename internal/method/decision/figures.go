@@ -44,7 +44,11 @@ type coarsening struct {
 
 func newCoarsening(courseCount int64) coarsening {
 	count := float64(max(roundCount(courseCount), minRowCourses))
-	c := coarsening{count: count, deviation: float64(offsetZ * min(0.5/math.Sqrt(count), maxOffsetCourses/count))}
+	z := offsetZ
+	if count < minRateCourses {
+		z = countOnlyOffsetZ
+	}
+	c := coarsening{count: count, deviation: float64(z * min(0.5/math.Sqrt(count), maxOffsetCourses/count))}
 	switch {
 	case count < 100:
 		c.stepCount = 10
@@ -62,10 +66,15 @@ func (c coarsening) showRate(rate, variate float64) float64 {
 	return roundToStep(clampRate(rate+float64(c.deviation*variate)), c.stepCount)
 }
 
+// computeRate returns the observed rate. Noise can take the quotient out of its range.
+func (c *therapyCounts) computeRate() float64 {
+	return clampRate(float64(c.successCount) / float64(max(c.courseCount, 1)))
+}
+
 // newFigures returns the shown form of counts, with the offset of variate.
 func newFigures(counts *therapyCounts, variate float64) Figures {
 	c := newCoarsening(counts.courseCount)
-	rate := c.showRate(clampRate(float64(counts.successCount)/float64(max(counts.courseCount, 1))), variate)
+	rate := c.showRate(counts.computeRate(), variate)
 	f := Figures{ResponseRate: rate, PatientCount: int(c.count), IsCountOnly: c.count < minRateCourses}
 	f.SiteCount = min(counts.siteCount, f.PatientCount)
 	// The Wilson interval around the shown rate reveals no more than that rate. The offset, the rounding

@@ -66,6 +66,8 @@ type rowSeries struct {
 	isOfSelections bool
 	// therapy is that of the exposure, if isOfSelections is set.
 	therapy int
+	// likelihood, unless nil, takes the place of the views.
+	likelihood func(shift float64) float64
 }
 
 func (s *rowSeries) addView(view answerView, hasTarget bool) {
@@ -199,7 +201,9 @@ func addSuccess(packet *evidence.Packet, therapy int, ownBlock string) {
 
 // newLikelihood returns the log likelihood of a shift in s.
 func (rule figureRule) newLikelihood(s *rowSeries) func(shift float64) float64 {
-	if s.isOfSelections {
+	if s.likelihood != nil {
+		return s.likelihood
+	} else if s.isOfSelections {
 		return newSelectionLikelihood(s, s.therapy)
 	}
 	observeAll := func(views []answerView) (observations []observation) {
@@ -251,10 +255,19 @@ func computeOutcomeLogRatio(t *target, series []rowSeries, priorRate float64, ru
 
 // scoreComparison returns the score of each of rules.
 func scoreComparison(n *policyNetwork, c *comparison, targets []target, rules []figureRule, seed uint64) []isolationScore {
+	return scoreSeries(collectRowSeries, n, c, targets, rules, seed)
+}
+
+// seriesCollector returns what the answers under outages show of t, and the mean rate of its therapy.
+type seriesCollector func(n *policyNetwork, t *target, outages [][]int, isImport bool) ([]rowSeries, float64)
+
+func scoreSeries(
+	collect seriesCollector, n *policyNetwork, c *comparison, targets []target, rules []figureRule, seed uint64,
+) []isolationScore {
 	scores := make([]isolationScore, len(rules))
 	for index, logRatios := range mapInParallel(len(targets), func(index int) (logRatios []float64) {
 		t := &targets[index]
-		series, priorRate := collectRowSeries(n, t, c.drawOutages(t, len(n.versions), seed), c.isImport)
+		series, priorRate := collect(n, t, c.drawOutages(t, len(n.versions), seed), c.isImport)
 		for _, rule := range rules {
 			logRatios = append(logRatios, computeOutcomeLogRatio(t, series, priorRate, rule))
 		}

@@ -30,12 +30,14 @@ const (
 	StudyConsultation = "consultation"
 	// StudyConsultationClosing is StudyClosing for consultations.
 	StudyConsultationClosing = "consultation-closing"
+	// StudyConsultationPrivacy gives the observer of StudyPrivacy consultations instead of queries.
+	StudyConsultationPrivacy = "consultation-privacy"
 )
 
 // Studies lists every study.
 var Studies = []string{
 	StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime, StudyWithholding,
-	StudyConsultation, StudyConsultationClosing,
+	StudyConsultation, StudyConsultationClosing, StudyConsultationPrivacy,
 }
 
 // DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory, and the slow lifetime and withholding studies.
@@ -122,6 +124,8 @@ func Run(options Options) (*Report, error) {
 			runVariantRegimes(&options, report)
 			runCommonRegimes(&options, report)
 			runUnsentRegimes(&options, report)
+		case StudyConsultationPrivacy:
+			err = runConsultationPrivacy(&options, report)
 		case StudyConsultationClosing:
 			err = runConsultationTraffic(&options, report)
 		}
