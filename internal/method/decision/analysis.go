@@ -193,6 +193,12 @@ func (a *analysis) sortTier(therapies therapySet) []int {
 // candidates. Among those, the patients with the findings overrule the others wherever they show a difference.
 func (a *analysis) chooseOptions() {
 	available := a.rules.rankable &^ a.rules.objected &^ newTherapySet(a.members)
+	// Where a finding calls for its own therapy, patients without it show no alternative.
+	for therapy := range available.all() {
+		if a.unmetRequirement >= 0 && !a.pool.finding[therapy].hasFigures() {
+			available &^= 1 << therapy
+		}
+	}
 	// A therapy that this patient cannot have does not make the others uncommon.
 	candidates := (a.heard.candidates | a.findCommon(a.rules.rankable&^a.rules.objected, &shift{})) & available
 	var outstanding, ahead, behind therapySet

@@ -45,9 +45,10 @@ func newConsultationView(inputs *decision.Inputs, therapy int, observed [2]decis
 func (v *consultationView) observeRate(column int) observation {
 	source, shown := &v.observed[column], v.columns[column].ResponseRate
 	o := observation{shown - source.Rate - 0.5/source.StepCount, shown - source.Rate + 0.5/source.StepCount, source.OffsetDeviation}
-	if shown == 1 {
+	switch shown {
+	case 1:
 		o.upper = math.Inf(1)
-	} else if shown == 0 {
+	case 0:
 		o.lower = math.Inf(-1)
 	}
 	return o
