@@ -6,8 +6,10 @@ import "math"
 const (
 	// likelyZScale over the square root of the sites with the findings replaces missingZ to wait and to ask again.
 	likelyZScale = 1.5
-	// Up to smallNetworkSiteCount enrolled sites, most queries have no late site, so any possible change is awaited.
+	// Up to smallNetworkSiteCount enrolled sites, most consultations have no late site.
+	// One without a suggestion can then afford to wait at smallNetworkZ, and any to ask again for a possible change.
 	smallNetworkSiteCount = 50
+	smallNetworkZ         = 2
 )
 
 // lack is some unsent evidence of one group of strata, relative to what was heard.
@@ -181,15 +183,19 @@ func (a *analysis) advise(isFlagged bool) Advice {
 		return Advice{}
 	}
 	likelyZ := likelyZScale / math.Sqrt(float64(max(a.tally.finding.siteCount, 1)))
+	waitingZ, requestingZ := likelyZ, likelyZ
 	if a.tally.enrolledCount <= smallNetworkSiteCount {
-		likelyZ = missingZ
+		requestingZ = missingZ
+		if len(a.members) == 0 {
+			waitingZ = smallNetworkZ
+		}
 	}
 	helps := func(action recovery, z float64) bool {
 		return a.hasRareHolder(action) || a.tally.couldMeetCoverage(action) || a.couldChange(action, z)
 	}
 	return Advice{
-		ShouldWait:            helps(recoveryReply, likelyZ),
+		ShouldWait:            helps(recoveryReply, waitingZ),
 		ShedCouldChangeResult: helps(recoveryRetry, missingZ),
-		NeedsWithheld:         helps(recoveryRequest, likelyZ),
+		NeedsWithheld:         helps(recoveryRequest, requestingZ),
 	}
 }

@@ -30,6 +30,9 @@ func (c *courseCounts) addCourses(count, noiseVariance int64) {
 type therapyCounts struct {
 	courseCounts
 	successCount, combinationCount int64
+	// objectedCount bounds the courses without noise that had one of objectionPartners.
+	objectedCount     int64
+	objectionPartners therapySet
 	// partnerCounts is nil at regimen level. Otherwise it holds the courses that included each other therapy.
 	partnerCounts []int64
 	// atRisk and events sum the life tables.
@@ -45,6 +48,9 @@ type therapyCounts struct {
 func newColumn(inputs *Inputs) column {
 	therapyCount := len(inputs.Therapies)
 	c := make(column, therapyCount)
+	for therapy := range c {
+		c[therapy].objectionPartners = inputs.findTherapies(inputs.Therapies[therapy].ObjectionPartners)
+	}
 	if !inputs.IsRegimenLevel {
 		partnerCounts := make([]int64, therapyCount*therapyCount)
 		for therapy := range c {
@@ -65,6 +71,9 @@ func (c column) addPacket(packet *evidence.Packet, therapies therapySet, siteInd
 		counts.addCourses(courseCount, noiseVariance)
 		counts.combinationCount += int64(evidence.GetCount(packet.CombinationCourses, therapy))
 		counts.offsetKey += releaseID
+		if counts.objectionPartners != 0 && noiseVariance == 0 {
+			counts.objectedCount += boundPartnerCourses(packet, therapy, counts.objectionPartners)
+		}
 		if hasLifeTable(packet) {
 			row := &packet.LifeTable[therapy]
 			counts.atRisk[0] += int64(row.AtRisk[0])

@@ -58,12 +58,12 @@ func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
 		for index := range previous.all() {
 			usable := previous | backbones | inputs.findTherapies(inputs.Therapies[index].ContinuedPartners)
 			isLoneAddOn := inputs.Therapies[index].IsAddOn && r.companions[index] == 0
-			hasUsableRegimen := r.companions[index]&^usable == 0 && !hasMostPartners(p.getPractice(index), ^usable, 0.5, shift)
+			hasUsableRegimen := r.companions[index]&^usable == 0 && !hasMostPartners(p.getPractice(index), ^usable, shift)
 			r.rankable.addIf(index, !isLoneAddOn && hasUsableRegimen)
 		}
 	}
 	for index := range r.rankable.all() {
-		r.objected.addIf(index, hasObjection(inputs, index, p.getPractice(index), shift))
+		r.objected.addIf(index, hasObjection(&inputs.Therapies[index], p.getPractice(index), shift))
 		r.conditional.addIf(index, inputs.Therapies[index].UnconfirmedFinding != "")
 	}
 	return r
@@ -93,35 +93,50 @@ func findCompanions(counts *therapyCounts, isAddOn bool, shift *shift) (companio
 	return companions
 }
 
-// hasMostPartners reports whether over limit of the courses of counts can have had one of partners.
-func hasMostPartners(counts *therapyCounts, partners therapySet, limit float64, shift *shift) bool {
+// hasMostPartners reports whether over half of the courses of counts can have had one of partners.
+func hasMostPartners(counts *therapyCounts, partners therapySet, shift *shift) bool {
 	var partnerCount int64
 	for partner, count := range counts.partnerCounts {
 		if partners.contains(partner) {
 			partnerCount += count
 		}
 	}
-	return partnerCount > 0 && shift.exceeds(min(partnerCount, counts.combinationCount), counts.exactCount, limit)
+	return partnerCount > 0 && shift.exceeds(min(partnerCount, counts.combinationCount), counts.exactCount, 0.5)
 }
 
-// hasObjection reports whether the Objection of therapy holds. One with ObjectionPartners holds only if over
-// maxObjectedShare of the courses had one of them, or if the packets do not say what the courses included.
-func hasObjection(inputs *Inputs, therapy int, counts *therapyCounts, shift *shift) bool {
-	t := &inputs.Therapies[therapy]
-	if t.Objection == "" || len(t.ObjectionPartners) == 0 {
-		return t.Objection != ""
-	}
-	partners := inputs.findTherapies(t.ObjectionPartners)
-	var partnerCount int64
-	for partner := range partners.all() {
-		if counts.partnerCounts != nil {
-			partnerCount += counts.partnerCounts[partner]
-		}
-	}
-	if partners.contains(therapy) || sum(counts.partnerCounts) == 0 {
-		partnerCount = counts.combinationCount
+// hasObjection reports whether the Objection of therapy holds. One with ObjectionPartners
+// holds only if over maxObjectedShare of the courses can have had one of them.
+func hasObjection(therapy *Therapy, counts *therapyCounts, shift *shift) bool {
+	if therapy.Objection == "" || len(therapy.ObjectionPartners) == 0 {
+		return therapy.Objection != ""
 	}
 	noisyCount := max(counts.courseCount-counts.exactCount, 0)
-	objectedCount := min(partnerCount, counts.combinationCount) + noisyCount
-	return shift.exceeds(objectedCount, counts.exactCount+noisyCount, maxObjectedShare)
+	return shift.exceeds(counts.objectedCount+noisyCount, counts.exactCount+noisyCount, maxObjectedShare)
+}
+
+// boundPartnerCourses returns an upper bound of the courses of therapy with one of partners, in a packet without noise.
+// If partners contains therapy, every other drug is a partner.
+func boundPartnerCourses(packet *evidence.Packet, therapy int, partners therapySet) int64 {
+	var partnerCount int64
+	// Without any combination, the site may record one row for each class. A regimen is then two courses of one patient.
+	if !slices.ContainsFunc(packet.CombinationCourses, func(count int32) bool { return count > 0 }) {
+		surplusCount := -int64(packet.PatientCount)
+		for other := range packet.Responders {
+			surplusCount += countCourses(packet, other)
+			if partners.contains(other) {
+				partnerCount += countCourses(packet, other)
+			}
+		}
+		return min(countCourses(packet, therapy), partnerCount, surplusCount)
+	}
+	combinationCount := int64(packet.CombinationCourses[therapy])
+	if len(packet.Partners) == 0 || partners.contains(therapy) {
+		return combinationCount
+	}
+	for _, pair := range packet.Partners {
+		if int(pair.Therapy) == therapy && partners.contains(int(pair.Partner)) {
+			partnerCount += int64(pair.CourseCount)
+		}
+	}
+	return min(combinationCount, partnerCount)
 }
