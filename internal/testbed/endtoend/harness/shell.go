@@ -84,6 +84,15 @@ func (s *Shell) RunQuery(commandLine string) (answer client.Answer) {
 	return answer
 }
 
+// RunConsultation runs `query --consult --json` with flags and returns the answer for the exact profile.
+func (s *Shell) RunConsultation(flags string) client.Answer {
+	s.T.Helper()
+	response := client.Response{Body: []byte(s.Run("query --consult --json " + flags))}
+	answer, err := response.DecodeConsultation()
+	require.NoError(s.T, err)
+	return *answer
+}
+
 // SubmitQuery runs a query with flags against the cluster of StartClusterUp.
 func (s *Shell) SubmitQuery(flags string) client.Answer {
 	s.T.Helper()
