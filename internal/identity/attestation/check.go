@@ -123,6 +123,8 @@ func (b *Bundle) checkStratum(
 // comparison tells the gather of an answer from the other submissions of its id, for which the sites were asked too.
 type comparison struct {
 	hasSections bool
+	// omitsSections is true if the query asked for no section. The log cannot show that for a section without a release of its own.
+	omitsSections bool
 	// gatheredAt and requestedAt are medians of the sites' times, so that a coordinator cannot move the gather.
 	gatheredAt, requestedAt int64
 }
@@ -143,8 +145,9 @@ func newComparison(query *answer.Inputs, statements []*Statement) comparison {
 		}
 	}
 	return comparison{
-		hasSections: query.MethodVersion >= answer.MethodVersion4,
-		gatheredAt:  cmp.Or(computeMedian(gatherTimes), createdAt), requestedAt: computeMedian(requestTimes),
+		hasSections:   query.MethodVersion >= answer.MethodVersion4,
+		omitsSections: query.MethodVersion >= answer.MethodVersion6,
+		gatheredAt:    cmp.Or(computeMedian(gatherTimes), createdAt), requestedAt: computeMedian(requestTimes),
 	}
 }
 
@@ -205,6 +208,9 @@ func (c comparison) matchPacket(included *evidence.Packet, statement *Statement)
 		case slices.Contains(sent.Digests, digest), !c.hasSections && sent.TotalsDigest == totalsDigest:
 			return VerdictConfirmed, ""
 		case slices.Contains(sent.ReducedDigests, digest):
+			if c.omitsSections {
+				return VerdictConfirmed, ""
+			}
 			verdict, detail = VerdictNotIncluded, "the packet is included without an optional section that the site has logged"
 		case len(sent.Digests) == 0 && verdict == "":
 			verdict, detail = VerdictUnconfirmed, "the site sent a packet, but can no longer recompute it"
