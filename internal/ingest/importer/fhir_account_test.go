@@ -112,6 +112,11 @@ func TestDeathOutsideThePatientIsCountedOrReviewed(t *testing.T) {
 	discharge := resourceList{newRecord("Encounter", "stay").With("status", "finished").
 		With("hospitalization", fhir.Object{"dischargeDisposition": newCoded(localSystem, "07")})}
 	runAccountCases(t, map[string]accountCase{
+		"ECOG 5": {
+			resources: resourceList{newCodedObservation("2020-11-01", newCoded("http://loinc.org", "89247-1"), nil).
+				With("valueInteger", 5)},
+			expected: failed, expectedItems: "5",
+		},
 		"control":                  {expected: unchangedCourse},
 		"dead before the landmark": {resources: newVitalStatus("2020-11-01", "T"), expected: failed},
 		"dead by a later day":      {resources: newVitalStatus("2021-06-01", "T"), expected: unknown},
@@ -167,6 +172,10 @@ func TestTumorFactOutsideMCODEIsCountedOrReviewed(t *testing.T) {
 		With("note", resourceList{{"text": "BRAF V600E"}}).
 		With("interpretation", resourceList{newCoded(miiPrefix+"genetische-variante-auspraegung", "M")})
 	runAccountCases(t, map[string]accountCase{
+		"unread diagnosis": {
+			resources:     resourceList{accountCancer.With("code", fhir.Object{"text": "Lungenkrebs"})},
+			expectedItems: "Lungenkrebs;Lungenkrebs",
+		},
 		"metastasis":          {resources: resourceList{site}, expected: unstaged},
 		"spread in component": {resources: newDistantStatus("R"), expected: unstaged},
 		"denied in component": {resources: newDistantStatus("K"), expected: unchangedCourse},
@@ -218,6 +227,11 @@ func TestTherapyGivesItsSettingOrIsATreatment(t *testing.T) {
 		"adjuvant parent": {resources: resourceList{part, newTherapy("2020-01-10", "A")}},
 		"other parent": {
 			resources: resourceList{part, newTherapy("2020-01-10", "O")}, expected: unchangedCourse,
+		},
+		"local therapy": {
+			resources: resourceList{next, newATCStatement("2020-05-01", "", "L01DC03").
+				With("dosage", resourceList{{"route": fhir.Object{"text": "intravesical"}}})},
+			expected: unchangedCourse,
 		},
 		"adjuvant by date":     {resources: resourceList{newTherapy("2020-01-08", "A")}},
 		"adjuvant surgery":     {resources: resourceList{part, surgery}, expected: unchangedCourse},

@@ -63,6 +63,9 @@ func (i chartImporter) addChart(chart *mcode.Chart) error {
 		}
 		result.Review.Add(term.Item, term.Key, affectedID)
 	}
+	if chart.HasUndiagnosedTreatment {
+		result.addNote(location, "the patient has an anticancer treatment, but no Condition that is read as a cancer")
+	}
 	if len(chart.Cancers) == 0 {
 		result.addDropped(location, "the patient has no confirmed primary cancer condition")
 		return nil

@@ -158,7 +158,9 @@ func (c *Collector) accountForResource(item *resource, read *content) (a account
 	switch {
 	case item.ResourceType == "Procedure":
 		c.accountForProcedure(&a, item)
-	case item.ResourceType == "Observation" && (isUnread || read.kind == kindAssessment):
+	case read.kind == kindPerformance && item.statesDeathAsECOG():
+		a.facts = append(a.facts, statedFact{Meaning: mapping.MeaningDead})
+	case item.ResourceType == "Observation" && (isUnread || read.kind == kindAssessment || read.kind == kindStageGroup):
 		c.accountForObservation(&a, item, read.kind == kindNone)
 	case item.ResourceType == "Condition" && isUnread:
 		c.addStatement(&a, &codedStatement{source: item.ResourceType, code: item.Code})
@@ -169,6 +171,23 @@ func (c *Collector) accountForResource(item *resource, read *content) (a account
 		c.addExtensions(&a, item.ResourceType, "", item.Extension)
 	}
 	return a
+}
+
+// statesDeathAsECOG reports whether r has the ECOG grade 5, which is a death.
+func (r *resource) statesDeathAsECOG() bool {
+	return r.ValueCodeableConcept.hasCode("LA9627-6", "423409001") ||
+		r.Code.hasCode(ecogCodes...) && slices.Equal(r.getScoreTerm().Names, []string{"5"})
+}
+
+// reportOtherFacts turns each fact but a death into a review item, for a resource type that can state nothing else.
+func (a *account) reportOtherFacts(resourceType string) {
+	for _, fact := range a.facts {
+		if !slices.Contains(deathMeanings, fact.Meaning) {
+			item := mapping.Codes.NewItem(mapping.NewTerm(resourceType + " that states " + string(fact.Meaning)))
+			item.Hint = "only a death is read from this resource type; export the fact as an Observation, or unknown"
+			a.unread = append(a.unread, item)
+		}
+	}
 }
 
 // icd9NeoplasmPattern matches the malignant neoplasms of ICD-9, which are not translated.
@@ -235,8 +254,8 @@ func (c *Collector) addExtensions(a *account, resourceType, parentName string, e
 	}
 }
 
-// readHospitalDeath returns nil unless item is a finished Encounter whose discharge disposition is a death, and then
-// its last day or "".
+// readHospitalDeath returns nil unless item is a finished Encounter whose discharge disposition or extension is a
+// death, and then its last day or "".
 func (c *Collector) readHospitalDeath(a *account, item *resource) *string {
 	if item.Status != "finished" {
 		return nil
@@ -250,6 +269,8 @@ func (c *Collector) readHospitalDeath(a *account, item *resource) *string {
 			c.addStatement(a, &codedStatement{source: "Encounter", code: code, value: disposition})
 		}
 	}
+	c.addExtensions(a, item.ResourceType, "", item.Extension)
+	a.reportOtherFacts(item.ResourceType)
 	if !hasDied && !a.hasMeaning(deathMeanings...) {
 		return nil
 	}

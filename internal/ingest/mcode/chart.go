@@ -77,6 +77,8 @@ type Chart struct {
 	ExcludedDoses       []ExcludedDose
 	Notes               []Note
 	UnresolvedTerms     []UnresolvedTerm
+	// HasUndiagnosedTreatment is set for a patient of an export who has an anticancer treatment, but no cancer.
+	HasUndiagnosedTreatment bool
 	// LatestUnread is the last Observation that is no contact, because it is a review item and can state a death.
 	LatestUnread UnreadRecord
 	// OtherMedications holds the product of each medication that is no cancer treatment.
@@ -115,6 +117,8 @@ type chartBuilder struct {
 	sortedRecords []*record
 	// statedDeath is the date of death that a statedFact gives, and latestDeath one by which the patient had died.
 	statedDeath, latestDeath timeline.Date
+	// excludedStarts holds the start of each anticancer medication that is no dose, such as one for the bladder.
+	excludedStarts []timeline.Date
 	// recordedTherapyKeys holds the therapyKey of each anticancer medication.
 	recordedTherapyKeys []string
 	// scoreTextDates has the date of each content with isScoreText.
@@ -170,6 +174,9 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 			b.addFact(item)
 		}
 	}
+	if len(b.Cancers) == 0 {
+		b.reviewUndiagnosedTreatment()
+	}
 	b.selectDeath()
 	b.LatestUnread = source.latestUnread
 	b.addTherapies()
@@ -190,6 +197,19 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	b.sortStageGroups()
 	b.resolveSpreads()
 	return b.Chart
+}
+
+// reviewUndiagnosedTreatment sets HasUndiagnosedTreatment, and then reports the Conditions that can be the cancer.
+func (b *chartBuilder) reviewUndiagnosedTreatment() {
+	b.HasUndiagnosedTreatment = b.UnreadCodes != nil && slices.ContainsFunc(b.sortedRecords, func(item *record) bool {
+		read := item.content.Value()
+		return read.isTherapy || read.kind == kindDose && b.getMedication(item).mayBeAnticancer
+	})
+	for _, item := range b.sortedRecords {
+		if b.HasUndiagnosedTreatment {
+			b.addUnresolvedTerms(item.key, b.otherConditions[item.key].nameItem, false)
+		}
+	}
 }
 
 // cleanDate returns "" for a placeholder.

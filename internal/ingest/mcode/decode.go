@@ -145,6 +145,7 @@ func (c *Collector) decodeUsedResource(
 	item := &envelope.resource
 	if item.ResourceType == "Patient" {
 		c.addExtensions(stated, item.ResourceType, "", item.Extension)
+		stated.reportOtherFacts(item.ResourceType)
 		decoded.patient, err = decodePatient(document, item, parent, stated)
 		return err
 	}

@@ -264,6 +264,7 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	}
 	exclusion = cmp.Or(read.exclusion, exclusion)
 	if exclusion != "" {
+		b.excludedStarts = append(b.excludedStarts, dose.Start)
 		b.ExcludedDoses = append(b.ExcludedDoses, ExcludedDose{
 			Note: Note{Key: item.key, Reason: exclusion}, Medication: dose.Medication,
 			MayTreatCancer: read.exclusion == "" && exclusion != reasonLocalRoute &&

@@ -172,7 +172,8 @@ func (b *chartBuilder) addTherapies() {
 			stated = dates{start: cmp.Or(stated.start, stated.recorded)}
 		}
 		b.setPeriod(&therapy, stated)
-		isRecorded := slices.Contains(b.recordedTherapyKeys, item.key)
+		isRecorded := slices.Contains(b.recordedTherapyKeys, item.key) ||
+			therapy.Start.IsKnown && slices.Contains(b.excludedStarts, therapy.Start)
 		for index := range b.Doses[:medicationCount] {
 			if dose := &b.Doses[index]; dose.therapyKey == "" && dose.startsWith(&therapy) {
 				isRecorded = true
