@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unique"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
@@ -23,9 +24,9 @@ import (
 type statedFact struct {
 	Meaning mapping.Meaning
 	// Value is set for a response, a stage or a morphology.
-	Value *concept `json:",omitempty"`
+	Value storedTerm
 	// Date replaces the date of the resource.
-	Date string `json:",omitempty"`
+	Date string
 }
 
 // account holds what the statements of one resource give.
@@ -42,13 +43,27 @@ func (a *account) hasMeaning(meanings ...mapping.Meaning) bool {
 	return slices.ContainsFunc(a.facts, func(fact statedFact) bool { return slices.Contains(meanings, fact.Meaning) })
 }
 
-// encodeFacts returns a.facts in a comparable form, which decodeList reads.
-func (a *account) encodeFacts() string {
-	if len(a.facts) == 0 {
-		return ""
+// factList is a comparable list of statedFacts. The zero value is empty.
+type factList struct{ head unique.Handle[factNode] }
+
+type factNode struct {
+	statedFact
+	rest factList
+}
+
+func newFactList(facts []statedFact) (list factList) {
+	for _, fact := range slices.Backward(facts) {
+		list = factList{unique.Make(factNode{fact, list})}
 	}
-	encoded, _ := json.Marshal(a.facts) // The type has only strings.
-	return string(encoded)
+	return list
+}
+
+func (l factList) isEmpty() bool { return l == factList{} }
+
+func (l factList) iterateFacts(yield func(statedFact) bool) {
+	for !l.isEmpty() && yield(l.head.Value().statedFact) {
+		l = l.head.Value().rest
+	}
 }
 
 // codedStatement is a mapping.Statement as a resource has it.
@@ -59,6 +74,8 @@ type codedStatement struct {
 	categories    json.RawMessage
 	date          string
 	isMeasurement bool
+	// isFreeText is set for a value that seldom repeats, which would displace the codes from the cache.
+	isFreeText bool
 }
 
 type resolution struct {
@@ -89,12 +106,7 @@ func (c concept) toMappingConcept() mapping.Concept {
 }
 
 func (c *Collector) resolveStatement(stated *codedStatement) resolution {
-	key := append(make([]byte, 0, 512), stated.source...)
-	if stated.isMeasurement {
-		key = append(key, '#')
-	}
-	key = append(stated.value.appendCacheKey(stated.code.appendCacheKey(key)), stated.categories...)
-	return c.resolutions.getValue(string(key), func() (resolved resolution) {
+	resolve := func() (resolved resolution) {
 		converted := mapping.Statement{
 			Source: stated.source, Code: stated.code.toMappingConcept(), Value: stated.value.toMappingConcept(),
 			IsMeasurement: stated.isMeasurement,
@@ -104,14 +116,27 @@ func (c *Collector) resolveStatement(stated *codedStatement) resolution {
 			resolved.isExamination = resolved.isExamination || category.hasCode("laboratory", "imaging")
 		}
 		resolved.meaning, resolved.item = c.mapping.ResolveStatement(&converted)
-		resolved.mentionsAdjuvant = mapping.MentionsAdjuvant(joinNames(stated.code, stated.value))
+		resolved.mentionsAdjuvant = stated.source != "Observation" &&
+			mapping.MentionsAdjuvant(joinNames(stated.code, stated.value))
 		return resolved
-	})
+	}
+	if stated.isFreeText {
+		return resolve()
+	}
+	key := append(make([]byte, 0, 512), stated.source...)
+	if stated.isMeasurement {
+		key = append(key, '#')
+	}
+	key = append(stated.value.appendCacheKey(stated.code.appendCacheKey(key)), stated.categories...)
+	return c.resolutions.getValue(string(key), resolve)
 }
 
 // addStatement adds the fact or the review item of stated to a.
 func (c *Collector) addStatement(a *account, stated *codedStatement) resolution {
-	resolved := c.resolveStatement(stated)
+	return a.addResolution(stated, c.resolveStatement(stated))
+}
+
+func (a *account) addResolution(stated *codedStatement, resolved resolution) resolution {
 	fact := statedFact{Meaning: resolved.meaning, Date: stated.date}
 	switch resolved.meaning {
 	case "":
@@ -121,7 +146,7 @@ func (c *Collector) addStatement(a *account, stated *codedStatement) resolution 
 		}
 	case mapping.MeaningHarmless, mapping.MeaningAlive:
 	case mapping.MeaningResponse, mapping.MeaningStage, mapping.MeaningMorphology:
-		if fact.Value = new(stated.value); !stated.value.isEmpty() {
+		if fact.Value = newStoredTerm(stated.value.toTerm()); !stated.value.isEmpty() {
 			a.facts = append(a.facts, fact)
 		}
 	default:
@@ -135,6 +160,7 @@ func (r *codedValue) toStatement(item *resource) *codedStatement {
 	stated := &codedStatement{
 		source: item.ResourceType, code: r.Code, value: r.getValue(), categories: item.Category, date: r.ValueDateTime,
 		isMeasurement: len(r.ValueQuantity)+len(r.ValueRange)+len(r.DataAbsentReason) > 0,
+		isFreeText:    r.ValueString != "",
 	}
 	switch {
 	case len(r.ValueInteger) > 0:
@@ -146,9 +172,17 @@ func (r *codedValue) toStatement(item *resource) *codedStatement {
 	return stated
 }
 
+// resolveOwnStatement resolves the code and the value of an Observation, once.
+func (c *Collector) resolveOwnStatement(item *resource) resolution {
+	if item.ownResolution == (resolution{}) {
+		item.ownResolution = c.resolveStatement(item.toStatement(item))
+	}
+	return item.ownResolution
+}
+
 // statesFact reports whether the code and the value of an Observation have a meaning that outweighs their words.
 func (c *Collector) statesFact(item *resource) bool {
-	meaning := c.resolveStatement(item.toStatement(item)).meaning
+	meaning := c.resolveOwnStatement(item).meaning
 	return meaning != "" && meaning != mapping.MeaningHarmless
 }
 
@@ -198,7 +232,7 @@ func (c *Collector) accountForObservation(a *account, item *resource, isValueUnr
 	stated := item.toStatement(item)
 	isPanel := len(item.Component)+len(item.HasMember) > 0 && stated.value.isEmpty() && stated.date == ""
 	if isValueUnread {
-		resolved = c.addStatement(a, stated)
+		resolved = a.addResolution(stated, c.resolveOwnStatement(item))
 		if resolved.meaning == mapping.MeaningHarmless && (isPanel || len(item.Component) == 0) {
 			return
 		}

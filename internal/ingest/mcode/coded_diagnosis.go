@@ -49,13 +49,17 @@ func parseMorphologies(texts []string) (morphologies []icd.Code) {
 }
 
 // translateICDCodes returns the type on which all pairs of a Condition's sites and morphologies agree.
-func (c *Collector) translateICDCodes(item *resource) codedType {
+// It also returns the site of a Condition that has one site and no morphology.
+func (c *Collector) translateICDCodes(item *resource) (_ codedType, siteWithoutMorphology string) {
 	sites, morphologies := listSites(item.Code), item.listMorphologies()
 	if len(sites) == 0 && len(morphologies) > 0 {
 		sites = listSites(decodeList[concept](item.BodySite)...)
 	}
 	if max(len(sites), len(morphologies)) > maxICDCodeCount {
-		return codedType{}
+		return codedType{}, ""
+	}
+	if len(sites) == 1 && len(morphologies) == 0 {
+		siteWithoutMorphology = sites[0]
 	}
 	if len(sites) == 0 {
 		sites = []string{""}
@@ -71,9 +75,9 @@ func (c *Collector) translateICDCodes(item *resource) codedType {
 		}
 	}
 	if len(slices.Compact(results)) > 1 {
-		return codedType{}
+		return codedType{}, ""
 	}
-	return results[0]
+	return results[0], siteWithoutMorphology
 }
 
 func (c *Collector) translateICDCode(code icd.Code) codedType {

@@ -43,9 +43,7 @@ type Collector struct {
 	statements            cache[[2]string, statement]
 	resolutions           cache[string, resolution]
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.
-	records map[string]*record
-	// orderedRecords holds the same records in order of allocation, which is the fastest to scan.
-	orderedRecords []*record
+	records        recordSet
 	patients       map[string]*patient // by id
 	keysByURL      map[string]string   // a bundle entry's fullUrl to its key
 	contactDates   map[string]string   // each unresolved subject to the last day on which it was seen, or ""
@@ -71,7 +69,7 @@ func NewCollector(m *mapping.Mapping) *Collector {
 	return &Collector{
 		mapping: m, latestDay: m.Dates.GetLatestDay(timeline.NewCalendarDay(time.Now())),
 		medications: map[storedTerm]*Medication{}, mixtures: map[storedTerm]*Medication{},
-		records: map[string]*record{}, patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
+		patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
 		unreadRecords: map[string]UnreadRecord{}, hospitalDeaths: map[string]*string{},
 		inventory: inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}, lastPages: map[searchPage]bool{}},
 	}
@@ -186,11 +184,11 @@ func newCollisionError(resourceType string) error {
 // addRecord keeps the newest copy of a resource.
 func (c *Collector) addRecord(added *record) error {
 	if strings.IndexByte(added.key, '/') == len(added.key)-1 {
-		added.key += "#" + strconv.Itoa(len(c.records))
+		added.key += "#" + strconv.Itoa(len(c.records.records))
 	}
-	previous := c.records[added.key]
+	previous := c.records.findRecord(added.key)
 	if previous == nil {
-		c.records[added.key], c.orderedRecords = added, append(c.orderedRecords, added)
+		c.records.addRecord(added)
 		return nil
 	}
 	order := added.version.compare(previous.version)
@@ -226,7 +224,7 @@ func (c *Collector) checkReferences(findPatientID func(subject string) string) e
 		}
 	}
 	baseURLsByID := map[string]string{}
-	for _, item := range c.orderedRecords {
+	for _, item := range c.records.records {
 		if baseURL, id, isAbsolute := strings.Cut(item.references.Value().subject, "/Patient/"); isAbsolute {
 			if areKnownToDiffer(baseURL, baseURLsByID[id]) {
 				return newCollisionError("Patient")
@@ -275,15 +273,16 @@ func (c *Collector) TakeExport() (*Export, error) {
 			source.patient.addFacts(c.patients[id])
 		}
 	}
-	allRecords := c.orderedRecords
+	allRecords := c.records.records
 	c.deathCounts = map[string]int{}
 	for _, person := range c.patients {
 		c.deathCounts[person.deathDate]++
 	}
-	c.records, c.orderedRecords, c.patients = map[string]*record{}, nil, nil
+	c.records = recordSet{}
+	c.patients = nil
 	for _, item := range allRecords {
 		if item.hasType("Medication") || item.hasType("Specimen") {
-			c.records[item.key] = item
+			c.records.addRecord(item)
 		} else if id := findPatientID(item.references.Value().subject); id == "" {
 			export.OrphanKeys = append(export.OrphanKeys, item.key)
 		} else {

@@ -87,9 +87,10 @@ func (r *resource) getHistology() concept {
 func (e *extension) isMorphology() bool {
 	return strings.HasSuffix(e.URL, "/mcode-histology-morphology-behavior") ||
 		slices.ContainsFunc(e.getValue().Coding, func(item coding) bool {
-			isICDO := strings.Contains(mapping.Fold(item.System), "icdo") ||
-				strings.HasSuffix(item.System, "113883.6.43.1")
-			return isICDO && len(parseMorphologies([]string{item.Code})) > 0
+			system := strings.ToLower(item.System)
+			isICDO := strings.Contains(system, "icd-o") || strings.Contains(system, "icdo") ||
+				strings.HasSuffix(system, "113883.6.43.1")
+			return isICDO && item.Code != "" && !strings.HasPrefix(item.Code, "C") // Its other codes are sites.
 		})
 }
 
@@ -224,10 +225,7 @@ func (c *Collector) readCondition(item *resource) (read content) {
 	}
 	read.term, read.unresolvedNames = newStoredTerm(diagnosis), newStringList(unresolvedNames)
 	if kind == kindCancer { // The codes of a metastasis do not describe its primary cancer.
-		read.term.coded = c.translateICDCodes(item)
-		if sites := listSites(item.Code); len(sites) == 1 && len(item.listMorphologies()) == 0 {
-			read.condition.siteWithoutMorphology = sites[0]
-		}
+		read.term.coded, read.condition.siteWithoutMorphology = c.translateICDCodes(item)
 	}
 	read.nameItem, read.reviewItems = read.reviewItems, ""
 	read.condition.readStatus(item)

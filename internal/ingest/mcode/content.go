@@ -36,8 +36,7 @@ type content struct {
 	// ingredients is the result of encodeIngredients.
 	ingredients string
 	stage, ecog string
-	// facts is the result of account.encodeFacts.
-	facts string
+	facts       factList
 	// isTherapy is set for a record of a systemic treatment that is no medication.
 	isTherapy bool
 	// isHarmless is set for a resource of kindNone that an entry or a rule other than those of [codes] accounts for.
@@ -86,7 +85,7 @@ func (c content) concernsCancer(resourceType string) bool {
 
 // hasStatement reports whether a resource of any kind states a fact or a setting.
 func (c *content) hasStatement() bool {
-	return c.facts != "" || !c.isVoidDose && (c.dose.hasSetting() || c.dose.HasUnresolvedReason)
+	return !c.facts.isEmpty() || !c.isVoidDose && (c.dose.hasSetting() || c.dose.HasUnresolvedReason)
 }
 
 // variantReading is the part of a variant's content that depends on its classification.
@@ -138,7 +137,7 @@ func (c *Collector) readContent(item *resource, isTestData bool, stated *account
 			stated.facts[index].Date = ""
 		}
 	}
-	if read.facts = stated.encodeFacts(); read.facts != "" {
+	if read.facts = newFactList(stated.facts); !read.facts.isEmpty() {
 		read.statusRank = getStatusRank(item.Status)
 	}
 	if item.isVoid() || isTestData {

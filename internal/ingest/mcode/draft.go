@@ -22,7 +22,7 @@ type DraftOrder struct {
 
 // CountOrders returns the number of MedicationRequests. It must precede TakeExport.
 func (c *Collector) CountOrders() (count int) {
-	for _, item := range c.orderedRecords {
+	for _, item := range c.records.records {
 		if item.hasType("MedicationRequest") {
 			count++
 		}
@@ -40,7 +40,7 @@ func (c *Collector) ListDraftOrders(draftOrders json.RawMessage, selections []st
 		item := &entry.Resource
 		resourcesByKey[c.resolveReference(entry.FullURL)], resourcesByKey[item.ResourceType+"/"+item.ID] = item, item
 	}
-	for _, record := range c.orderedRecords {
+	for _, record := range c.records.records {
 		order := DraftOrder{Product: c.FindOrderedMedication(record.key), IsSelected: isSelected[record.key]}
 		if item := resourcesByKey[record.key]; order.Product != nil && (item == nil || c.readDraftOrder(&order, item)) {
 			orders = append(orders, order)

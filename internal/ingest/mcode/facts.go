@@ -2,7 +2,6 @@ package mcode
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/icd"
@@ -18,11 +17,9 @@ var (
 	settingMeanings = []mapping.Meaning{mapping.MeaningAdjuvant, mapping.MeaningNeoadjuvant, mapping.MeaningPalliative}
 )
 
-func (c *content) listFacts() []statedFact { return decodeList[statedFact](json.RawMessage(c.facts)) }
-
 // addStatedFacts adds all facts of item but the morphologies and the treatments, which depend on the other records.
 func (b *chartBuilder) addStatedFacts(item *record, read *content) {
-	for _, fact := range read.listFacts() {
+	for fact := range read.facts.iterateFacts {
 		stated := item.dates.Value()
 		switch {
 		case fact.Date != "":
@@ -45,15 +42,26 @@ func (b *chartBuilder) addStatedFacts(item *record, read *content) {
 			derived.term = newStoredTerm(mapping.NewTerm(meaning.GetOutcome()))
 		case meaning == mapping.MeaningResponse:
 			derived.kind = kindAssessment
-			derived.term = newStoredTerm(fact.Value.toTerm())
+			derived.term = fact.Value
 		case meaning == mapping.MeaningStage:
 			derived.kind = kindStageGroup
-			derived.stage, _ = b.parseStageValue(&derived, *fact.Value, notation.NormalizeStage)
+			derived.stage, _ = b.parseStageValue(&derived, fact.Value.toConcept(), notation.NormalizeStage)
 		}
 		if derived.kind != kindNone && len(b.Cancers) > 0 {
 			b.addContent(item, &derived, stated)
 		}
 	}
+}
+
+// toConcept returns a concept with the codes and names of t.
+func (t storedTerm) toConcept() (converted concept) {
+	for _, code := range t.codes.listItems() {
+		converted.Coding = append(converted.Coding, coding{Code: code})
+	}
+	for _, name := range t.names.listItems() {
+		converted.Coding = append(converted.Coding, coding{Display: name})
+	}
+	return converted
 }
 
 // addStatedDeath records a death. A date of the Patient or of an Encounter outweighs that of fact.
@@ -85,7 +93,7 @@ func (b *chartBuilder) selectDeath() {
 func (b *chartBuilder) listStatedMorphologies(records []*record) (morphologies map[string][]icd.Code) {
 	for _, item := range records {
 		read := item.content.Value()
-		for _, fact := range read.listFacts() {
+		for fact := range read.facts.iterateFacts {
 			if fact.Meaning != mapping.MeaningMorphology {
 				continue
 			}

@@ -99,7 +99,7 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	stated := item.dates.Value()
 	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
 	isPlasma, tissue, sample := read.result.isPlasma, read.result.tissue, read.result.sample
-	if specimen := b.records[b.resolveReference(item.references.Value().specimen)]; specimen != nil {
+	if specimen := b.records.findRecord(b.resolveReference(item.references.Value().specimen)); specimen != nil {
 		sampleDate, isPlasma = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate), isPlasma || specimen.content.Value().result.isPlasma
 		read.reviewItems += specimen.content.Value().reviewItems
 		tissue, sample = max(tissue, specimen.content.Value().result.tissue), specimen.content.Value().result.sample.mergeWith(sample)

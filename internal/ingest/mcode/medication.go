@@ -249,7 +249,7 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 			read.reviewItems += b.otherConditions[b.resolveReference(target)].nameItem
 		}
 	}
-	if item.references.Value().order != "" && b.findOrder(item) == nil && !dose.IsAdjuvant && !dose.IsAdvanced {
+	if item.references.Value().getOrder() != "" && b.findOrder(item) == nil && !dose.IsAdjuvant && !dose.IsAdvanced {
 		b.Notes = append(b.Notes, Note{Key: item.key, TestName: "a medication", Reason: "its order, which can state an adjuvant setting, is absent or retracted"})
 	}
 	b.addUnresolvedTerms(item.key, read.reviewItems, dose.HasUnresolvedReason)
@@ -373,7 +373,7 @@ func (c *Collector) getMedication(item *record) *Medication {
 // FindOrderedMedication returns the product of the MedicationRequest with the given "Type/id" key, in
 // any status, or nil unless it can be a systemic anticancer drug. The product can lack a translation.
 func (c *Collector) FindOrderedMedication(key string) *Medication {
-	item := c.records[c.resolveReference(key)]
+	item := c.records.findRecord(c.resolveReference(key))
 	if item == nil || !item.hasType("MedicationRequest") {
 		return nil
 	}

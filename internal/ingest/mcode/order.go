@@ -52,7 +52,7 @@ func (r *resource) addContainedOrders(contained json.RawMessage) {
 
 // findOrder returns the order in the chart to which item refers, or nil. That can be a plan or a canceled order.
 func (b *chartBuilder) findOrder(item *record) *record {
-	target := item.references.Value().order
+	target := item.references.Value().getOrder()
 	if target == "" {
 		return nil
 	}

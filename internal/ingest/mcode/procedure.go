@@ -104,7 +104,7 @@ const absentParentKey = "partOf a Procedure that the export lacks"
 // It returns the key of that record if it is a therapy.
 func (b *chartBuilder) inheritFromParent(item *record, read *content) (therapyKey string) {
 	for range maxOrderDepth {
-		target := item.references.Value().parent
+		target := item.references.Value().getParent()
 		if target == "" {
 			break
 		}

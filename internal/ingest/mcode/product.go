@@ -168,7 +168,7 @@ func (c *Collector) addReferencedProduct(term mapping.Term, target string) mappi
 }
 
 func (c *Collector) findMedication(target string) *record {
-	if medication := c.records[c.resolveReference(target)]; medication != nil && medication.hasType("Medication") {
+	if medication := c.records.findRecord(c.resolveReference(target)); medication != nil && medication.hasType("Medication") {
 		return medication
 	}
 	return nil

@@ -27,12 +27,27 @@ type record struct {
 // references holds the unresolved references of a resource.
 type references struct {
 	subject, medication, specimen string
-	// order is the MedicationRequest of an administration or a statement.
-	order string
-	// parent is the partOf of a medication.
-	parent string
+	// links holds the MedicationRequest and the partOf of a medication, or is empty if it has neither.
+	links stringList
 	// focus holds the focus of an Observation, the reasons of a medication, or the variants that an implication classifies.
 	focus stringList
+}
+
+func newLinks(order, parent string) stringList {
+	if order == "" && parent == "" {
+		return ""
+	}
+	return newStringList([]string{order, parent})
+}
+
+func (r references) getOrder() string {
+	order, _, _ := strings.Cut(string(r.links), itemTerminator)
+	return order
+}
+
+func (r references) getParent() string {
+	_, parent, _ := strings.Cut(string(r.links), itemTerminator)
+	return strings.TrimSuffix(parent, itemTerminator)
 }
 
 // stringList is a comparable list. Each item is followed by itemTerminator.
@@ -126,7 +141,7 @@ func (c *Collector) newRecord(item *resource, parent bundleContext, stated *acco
 		key: item.ResourceType + "/" + cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL), issueTime: issueTime,
 		references: unique.Make(references{
 			subject: item.Subject.Reference, medication: item.MedicationReference.Reference,
-			specimen: item.Specimen.Reference, order: item.findOrderReference(), parent: item.findParentReference(),
+			specimen: item.Specimen.Reference, links: newLinks(item.findOrderReference(), item.findParentReference()),
 			focus: newStringList(focus),
 		}),
 		dates:   unique.Make(itemDates),

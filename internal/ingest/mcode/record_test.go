@@ -26,7 +26,7 @@ func TestInvalidUTF8DoesNotSplitAName(t *testing.T) {
 	if err := collector.AddDocument(document); err != nil {
 		t.Fatal(err)
 	}
-	if drug := collector.records["MedicationRequest/o"].content.Value().term.toTerm(); !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
+	if drug := collector.records.findRecord("MedicationRequest/o").content.Value().term.toTerm(); !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
 		t.Errorf("the names are %q, expected one with a replacement character", drug.Names)
 	}
 }
@@ -46,7 +46,7 @@ func TestCollectorRetainsLittlePerResource(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if size := (readHeapSize() - initialSize) / len(collector.records); size > maxBytesPerResource {
+	if size := (readHeapSize() - initialSize) / len(collector.records.records); size > maxBytesPerResource {
 		t.Errorf("the collector retains %d bytes per resource, expected at most %d", size, maxBytesPerResource)
 	}
 	runtime.KeepAlive(collector)

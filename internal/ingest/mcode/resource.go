@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
@@ -55,6 +57,9 @@ type resource struct {
 	Component         []codedValue      `json:"component"`
 	HasMember         json.RawMessage   `json:"hasMember"`
 
+	// ownResolution is the result of resolveOwnStatement, once that has run.
+	ownResolution resolution
+
 	// Procedure
 	PerformedDateTime string          `json:"performedDateTime"`
 	PerformedPeriod   period          `json:"performedPeriod"`
@@ -101,7 +106,8 @@ func decodeList[T any](encoded json.RawMessage) []T {
 		encoded = slices.Concat([]byte("["), encoded, []byte("]"))
 	}
 	var items []T
-	if len(encoded) > 0 {
+	if len(encoded) > 0 && jsonv2.Unmarshal(encoded, &items, fastOptions) != nil {
+		items = nil
 		_ = json.Unmarshal(encoded, &items) // the syntax is valid, and a type mismatch leaves the other elements decoded
 	}
 	return items
