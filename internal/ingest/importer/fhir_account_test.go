@@ -288,11 +288,18 @@ func TestThousandsOfLaboratoryCodesNeedAtMostOneEntry(t *testing.T) {
 	}
 	resources = append(resources, accountPatient, accountCancer, accountDose)
 	files := map[string]string{"a.json": string(fhir.NewBundle(resources...).Encode())}
-	for entry, expectedCount := range map[string]int{"": 200, `codes."Observation category laboratory" = "ignore"`: 0} {
+	for entry, expectedCount := range map[string]int{
+		"": 201,
+		`codes."Observation category laboratory" = "ignore"`:  0,
+		`codes."Observation category laboratory" = "unknown"`: 0,
+	} {
 		result, err := readFiles(t, files, "a.json", entry)
 		requireRegimens(t, result, err, "LUNG /1 carboplatin ?SS []")
 		require.NoError(t, result.CheckImportable())
 		require.Equal(t, len(result.ReviewEntries), expectedCount)
+		if expectedCount > 0 {
+			require.Equal(t, result.ReviewEntries[0].Key, "Observation category laboratory")
+		}
 	}
 }
 

@@ -221,14 +221,15 @@ func joinKeys(codeKeys, valueKeys []string) (keys []string) {
 
 // newItem returns the item of s with its value. codeMeaning is that of the code alone, or "".
 func (s *Statement) newItem(codeKey string, valueKeys []string, codeMeaning Meaning) *review.Item {
-	hint := fmt.Sprintf("ignore, or a meaning of docs/codes.md such as death; its group is %q", s.listWideGroupKeys()[0])
-	general := &review.Item{Table: Codes.Name, Key: codeKey, Hint: hint}
+	const hint = "ignore, or a meaning of docs/codes.md, such as death or metastasis"
+	general := &review.Item{Table: Codes.Name, Key: codeKey, Hint: hint, GroupKey: s.listWideGroupKeys()[0]}
 	if len(valueKeys) == 0 {
 		return general
 	}
 	item := &review.Item{Table: Codes.Name, Key: codeKey + ": " + valueKeys[0], Hint: hint}
 	if codeMeaning == "" {
 		item.General = general
+		item.GroupKey = general.GroupKey
 	}
 	return item
 }

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -106,5 +107,23 @@ func TestCodeWithManyValuesIsOneItem(t *testing.T) {
 		if len(listed) != expectedCount || expectedCount > 0 && listed[0].OccurrenceCount != 100/expectedCount {
 			t.Errorf("entries %q give %+v, expected %d items", entries, listed, expectedCount)
 		}
+	}
+}
+
+func TestHarmlessCodesLeaveRoomInTheReviewFile(t *testing.T) {
+	var entries []review.Entry
+	for index := range 4000 {
+		key := fmt.Sprint(strings.Repeat("x", 1000), index)
+		entries = append(entries, review.Entry{Item: review.Item{Table: Codes.Name, Key: key}})
+	}
+	var text []byte
+	for range 4 {
+		var err error
+		if text, _, err = addReviewEntries(bytes.NewReader(text), entries); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(text) > MaxFileSize/2 {
+		t.Errorf("the file has %d bytes after four refreshes, expected at most half of %d", len(text), MaxFileSize)
 	}
 }

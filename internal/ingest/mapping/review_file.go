@@ -77,7 +77,12 @@ func addReviewEntries(input io.Reader, entries []review.Entry) (text []byte, add
 	var tableNames []string
 	// Half of the remaining size is left for the answers.
 	linesByTable, remainingSize := map[string][]string{}, (MaxFileSize-len(text))/2
+	// Thousands of harmless codes must leave room for the items of later exports.
+	const reservedSize = MaxFileSize / 4
 	for _, entry := range entries {
+		if entry.IsMinor() && remainingSize < reservedSize {
+			continue
+		}
 		line := formatEntry(entry)
 		if hasKey[[2]string{entry.Table, review.FoldKey(entry.Key)}] || len(line) > remainingSize {
 			continue

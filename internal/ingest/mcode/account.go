@@ -116,6 +116,9 @@ func (c *Collector) resolveStatement(stated *codedStatement) resolution {
 			resolved.isExamination = resolved.isExamination || category.hasCode("laboratory", "imaging")
 		}
 		resolved.meaning, resolved.item = c.mapping.ResolveStatement(&converted)
+		if resolved.item != nil && resolved.isExamination && stated.isFreeText {
+			resolved.item = cmp.Or(resolved.item.General, resolved.item)
+		}
 		resolved.mentionsAdjuvant = stated.source != "Observation" &&
 			mapping.MentionsAdjuvant(joinNames(stated.code, stated.value))
 		return resolved

@@ -28,6 +28,8 @@ type Item struct { //nolint:errname // It is mostly a record, and an error only 
 	Cause error `json:"-"`
 	// General is set for a code with one of its values. It is the item of the code alone.
 	General *Item `json:"-"`
+	// GroupKey is set for a code. It is a key of the same table that covers the codes of its category or system.
+	GroupKey string `json:"-"`
 }
 
 // CodeTableName is the table of the records that no reader has a rule for. Most of its items are harmless.
@@ -35,6 +37,9 @@ const CodeTableName = "codes"
 
 // maxValueCount is the number of a code's values that have their own items. With more, the code has one item.
 const maxValueCount = 12
+
+// minGroupEntryCount is the number of entries from which their group has an entry too.
+const minGroupEntryCount = 20
 
 type entryKey [2]string
 
@@ -80,7 +85,7 @@ func (l *List) Add(item *Item, location, patientID string) {
 
 // AddOccurrences is Add for occurrenceCount occurrences. With 0, it only marks the patient as affected by item.
 func (l *List) AddOccurrences(item *Item, location, patientID string, occurrenceCount int) {
-	if l.IsAnswered != nil && (l.IsAnswered(item) || item.General != nil && l.IsAnswered(item.General)) {
+	if l.isAnswered(item) {
 		return
 	}
 	if l.entries == nil {
@@ -95,6 +100,11 @@ func (l *List) AddOccurrences(item *Item, location, patientID string, occurrence
 		entry.affectingCount++
 		l.isRequiredByPatient[patientID] = l.isRequiredByPatient[patientID] || item.IsRequired
 	}
+}
+
+func (l *List) isAnswered(item *Item) bool {
+	return l.IsAnswered != nil && (l.IsAnswered(item) || item.General != nil && l.IsAnswered(item.General) ||
+		item.GroupKey != "" && l.IsAnswered(&Item{Table: item.Table, Key: item.GroupKey}))
 }
 
 func (l *List) getOrAddEntry(item *Item, location string) *Entry {
@@ -126,14 +136,15 @@ func (l *List) mergeValues(general *Item, keys []entryKey, location string) *Ent
 	return merged
 }
 
-// isMinor reports whether e is a code that is not known to change a count.
-func (e *Entry) isMinor() bool { return e.Table == CodeTableName && e.affectingCount == 0 }
+// IsMinor reports whether e is a code that is not known to change a count.
+func (e *Entry) IsMinor() bool { return e.Table == CodeTableName && e.affectingCount == 0 }
 
-// ListEntries returns the distinct items, most frequent first. The codes that affect no patient follow all others.
+// ListEntries returns the distinct items, most frequent first. The codes that affect no patient follow all others,
+// after an entry for each large group of them.
 func (l *List) ListEntries() []Entry {
 	var major, minor []Entry
 	for _, entry := range l.entries {
-		if entry.isMinor() {
+		if entry.IsMinor() {
 			minor = append(minor, *entry)
 		} else {
 			major = append(major, *entry)
@@ -146,7 +157,29 @@ func (l *List) ListEntries() []Entry {
 				cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
 		})
 	}
-	return append(major, minor...)
+	return slices.Concat(major, listGroupEntries(minor), minor)
+}
+
+func listGroupEntries(entries []Entry) (groups []Entry) {
+	groupsByKey := map[string]*Entry{}
+	entryCounts := map[string]int{}
+	var keys []string
+	for _, entry := range entries {
+		key := entry.GroupKey
+		if groupsByKey[key] == nil {
+			groupsByKey[key] = &Entry{Item: Item{Table: entry.Table, Key: key}, FirstLocation: entry.FirstLocation}
+			keys = append(keys, key)
+		}
+		groupsByKey[key].OccurrenceCount += entry.OccurrenceCount
+		entryCounts[key]++
+	}
+	for _, key := range keys {
+		if group := groupsByKey[key]; key != "" && entryCounts[key] >= minGroupEntryCount {
+			group.Hint = fmt.Sprintf("ignore closes those of its %d items that you have not answered", entryCounts[key])
+			groups = append(groups, *group)
+		}
+	}
+	return groups
 }
 
 // ReplaceControlCharacters keeps the text of an export from acting on a terminal or ending a line.
