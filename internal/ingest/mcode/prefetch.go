@@ -72,7 +72,8 @@ func (c *Collector) ListAbsentSpecimenNotes(chart *Chart) (notes []Note) {
 		}
 	}
 	for _, item := range chart.findings {
-		if !strings.HasPrefix(item.specimen, "Specimen/") || c.records.findRecord(item.specimen) != nil || item.isGermline || item.isPlasma || item.hasNoFinding {
+		if !strings.HasPrefix(item.specimen, "Specimen/") || c.records.findRecord(item.specimen) != nil ||
+			item.isGermline || item.isPlasma || item.hasNoFinding {
 			continue
 		}
 		note := Note{Key: item.Key, TestName: "a result", Reason: "the prefetch lacks its Specimen, which is taken for tumor tissue", Cancers: item.Cancers}

@@ -168,7 +168,8 @@ func (c *Collector) addReferencedProduct(term mapping.Term, target string) mappi
 }
 
 func (c *Collector) findMedication(target string) *record {
-	if medication := c.records.findRecord(c.resolveReference(target)); medication != nil && medication.hasType("Medication") {
+	medication := c.records.findRecord(c.resolveReference(target))
+	if medication != nil && medication.hasType("Medication") {
 		return medication
 	}
 	return nil

@@ -26,7 +26,8 @@ func TestInvalidUTF8DoesNotSplitAName(t *testing.T) {
 	if err := collector.AddDocument(document); err != nil {
 		t.Fatal(err)
 	}
-	if drug := collector.records.findRecord("MedicationRequest/o").content.Value().term.toTerm(); !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
+	drug := collector.records.findRecord("MedicationRequest/o").content.Value().term.toTerm()
+	if !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
 		t.Errorf("the names are %q, expected one with a replacement character", drug.Names)
 	}
 }
