@@ -130,7 +130,7 @@ func TestStagedRepliesEqualSingleOnes(t *testing.T) {
 		for index := range profiles {
 			profiles[index] = traffic.DrawQuery().Profile
 		}
-		version.StartReplies(profiles, &scratch)
+		version.StartReplies(profiles, nil, &scratch)
 		for index, asked := range profiles {
 			staged, expected := version.FinishReply(index, &scratch), version.ComputeReply(asked, &disclosure.Scratch{})
 			if !bytes.Equal(evidence.AppendReply(nil, &staged), evidence.AppendReply(nil, &expected)) {

@@ -110,6 +110,10 @@ func (e cacheEntry) getKey() []byte {
 	return e[entryHeaderBytes:][:binary.LittleEndian.Uint16(e[entryKeyLengthOffset:])]
 }
 
+func (e cacheEntry) needsLifeTable() bool {
+	return replyVariant(e[entryVariantOffset])&variantLifeTable != 0
+}
+
 func (e cacheEntry) getReply() []byte { return e.getMessage()[len(evidence.Token{}):] }
 
 func (e cacheEntry) getMessage() []byte {

@@ -46,6 +46,7 @@ type batchScratch struct {
 	// profiles holds the parsed profile of the request at each of missIndexes.
 	missIndexes           []int
 	profiles              []profile.Profile
+	needsLifeTable        []bool
 	biomarkers            []profile.Biomarker
 	message, encodedParts []byte
 	// unmarked holds the parts that are not known to be released, and releaseIDs their ids.
@@ -123,6 +124,7 @@ func (e cacheEntry) getOutcome() requestOutcome {
 func (c *replyCache) addMissingEntries(results []result) {
 	scratch := &c.scratch
 	scratch.missIndexes, scratch.profiles, scratch.biomarkers = scratch.missIndexes[:0], scratch.profiles[:0], scratch.biomarkers[:0]
+	scratch.needsLifeTable = scratch.needsLifeTable[:0]
 	for index := range results {
 		if results[index].entry != nil {
 			continue
@@ -132,9 +134,10 @@ func (c *replyCache) addMissingEntries(results []result) {
 		// The profile aliases the request, and is not read after this call.
 		if asked, err := profile.ParseKeyInto(viewAsString(results[index].getPart().ProfileKey), scratch.biomarkers[start:start]); err == nil {
 			scratch.missIndexes, scratch.profiles = append(scratch.missIndexes, index), append(scratch.profiles, asked)
+			scratch.needsLifeTable = append(scratch.needsLifeTable, results[index].getPart().Demand.NeedsLifeTable)
 		}
 	}
-	c.version.StartReplies(scratch.profiles, &scratch.Scratch)
+	c.version.StartReplies(scratch.profiles, scratch.needsLifeTable, &scratch.Scratch)
 	for profileIndex, index := range scratch.missIndexes {
 		reply := evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused}
 		scratch.encodedParts = scratch.encodedParts[:0]

@@ -23,6 +23,10 @@ func listUpgradeWarnings(head *versions.Head, current *control.Settings, network
 	case !lastImport.HasBackgrounds:
 		warnings = append(warnings, "the last import stored no regimens, earlier lines or ECOG, so the site counts as missing "+
 			"in queries by regimen, or with `after` or `ecog`; import the latest export again")
+	case lastImport.NetworkVersion < versions.LifeTableNetworkVersion &&
+		networkVersion >= versions.LifeTableNetworkVersion:
+		warnings = append(warnings, "the last import preceded `network raise-version`, so the site's packets "+
+			"have no life tables, and count for less in consultations; import the latest export again")
 	}
 	if current != nil && len(current.Withdrawn) > 0 && !current.AreWithdrawalsChecked {
 		warnings = append(warnings, "an earlier release could miss a withdrawn patient whose id changed or who has two ids, and such a patient is still counted, also after an import. "+

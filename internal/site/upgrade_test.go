@@ -60,7 +60,9 @@ func TestNewSiteHasNothingToRepeat(t *testing.T) {
 
 func TestImportBeforeRaiseVersionIsRepeated(t *testing.T) {
 	t.Parallel()
-	for networkVersions, expectedCount := range map[[2]int]int{{2, 2}: 0, {2, 3}: 1, {3, 3}: 0, {3, 4}: 0} {
+	for networkVersions, expectedCount := range map[[2]int]int{
+		{2, 2}: 0, {2, 3}: 1, {3, 3}: 0, {3, 4}: 0, {5, 5}: 0, {5, 6}: 1, {6, 6}: 0,
+	} {
 		head := versions.Head{Lineage: []control.VersionName{{Number: 1}}, Imports: []versions.ImportRecord{{NetworkVersion: networkVersions[0], HasBackgrounds: true}}}
 		if warnings := listUpgradeWarnings(&head, nil, networkVersions[1]); len(warnings) != expectedCount {
 			t.Errorf("the network versions %v gave the warnings %q, expected %d", networkVersions, warnings, expectedCount)

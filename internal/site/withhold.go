@@ -61,9 +61,17 @@ func (r *responder) findPaidEntry(cache *replyCache, entry cacheEntry, named evi
 	if err != nil || !cache.version.HasSections() { // Before network version 4 a site sends only its current packet.
 		return nil
 	}
-	reply, isFound := cache.version.ComputePaidReply(asked, func(id evidence.ReleaseID) bool { return r.ledger.IsReleased(id) }, &scratch.Scratch)
-	if !isFound || !reply.IsOutdated() {
+	computePaidReply := cache.version.ComputePaidReply
+	if entry.needsLifeTable() {
+		computePaidReply = cache.version.ComputePaidLifeTableReply
+	}
+	isPaid := func(id evidence.ReleaseID) bool { return r.ledger.IsReleased(id) }
+	reply, isFound := computePaidReply(asked, isPaid, &scratch.Scratch)
+	if !isFound || reply.Packet.ReleaseID == entry.getTotal().getID() {
 		return nil
+	}
+	if !reply.IsOutdated() { // It is the profile's current packet without a life table.
+		cache.version.RenumberReply(&reply)
 	}
 	if named != 0 {
 		current, err := evidence.ParseReply(entry.getReply(), evidence.PeekTherapyCount(entry.getReply()))

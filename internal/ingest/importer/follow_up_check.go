@@ -56,6 +56,7 @@ func (e *landmarkEndpoint) clearOutcome(course *cohort.Course) {
 	if e.index != noIndex {
 		course.Outcomes[e.index] = cohort.OutcomeUnknown
 	}
+	course.EventTime = cohort.EventTimeUnknown // It needs both landmark endpoints.
 }
 
 // courseGroup names courses that an answer can compare with others. An empty field is any value.

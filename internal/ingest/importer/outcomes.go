@@ -49,6 +49,9 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 		course.Outcomes[aliveIndex] = survival.DecideAlive().GetOutcome()
 	}
 	course.Outcomes[noNextTreatmentIndex] = treatment.DecideNoNextTreatment().GetOutcome()
+	if course.Outcomes[aliveIndex] != cohort.OutcomeUnknown && !r.isLifeTableWithheld() {
+		course.EventTime = treatment.DecideEventTime()
+	}
 	if followUp.CanDeathChangeNoNextTreatment() {
 		r.deathDependentCount++
 	}
@@ -122,10 +125,16 @@ func (r *Result) withholdEndpoint(endpointIndex int) {
 	for index := range r.Courses {
 		r.Courses[index].Outcomes[endpointIndex] = cohort.OutcomeUnknown
 	}
+	r.withholdLifeTable()
 }
 
 func (r *Result) isLifeTableWithheld() bool {
-	return r.isEndpointUnrecorded[aliveIndex] || r.isEndpointUnrecorded[noNextTreatmentIndex]
+	return r.isLifeTableBiased || r.isEndpointUnrecorded[aliveIndex] || r.isEndpointUnrecorded[noNextTreatmentIndex]
 }
 
-func (r *Result) withholdLifeTable() {}
+func (r *Result) withholdLifeTable() {
+	r.isLifeTableBiased = true
+	for index := range r.Courses {
+		r.Courses[index].EventTime = cohort.EventTimeUnknown
+	}
+}

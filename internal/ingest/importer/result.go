@@ -97,8 +97,10 @@ type Result struct {
 	datedCount, afterCutoffCount int
 	hasRecordedDeath             bool
 	isEndpointUnrecorded         [profile.EndpointCount]bool
-	therapyMasks                 map[string]uint64
-	drugSet                      drugSet
+	// isLifeTableBiased is set by withholdLifeTable.
+	isLifeTableBiased bool
+	therapyMasks      map[string]uint64
+	drugSet           drugSet
 	// unresolvedCells lists the cells with a required review item. They become errors above the limit, and otherwise notes.
 	unresolvedCells []Remark
 	reviewErr       error

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -39,8 +40,8 @@ type loggedPart struct {
 type loggedSends struct {
 	EvidenceVersion uint64
 	ProfileKey      string
-	// TimesByID is keyed by the release of the totals, which is the profile's packet or an earlier, paid state of it.
-	TimesByID    map[evidence.ReleaseID][]int64
+	// TimesByTotal is keyed by the row of the totals, which are the profile's packet or an earlier, paid state of it.
+	TimesByTotal map[loggedPart][]int64
 	CountsByPart map[loggedPart]int
 }
 
@@ -65,12 +66,15 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 			return ctx.Err()
 		}
 		if sendsByVersion[event.EvidenceVersion] == nil {
-			sendsByVersion[event.EvidenceVersion] = &loggedSends{event.EvidenceVersion, request.ProfileKey, map[evidence.ReleaseID][]int64{}, map[loggedPart]int{}}
+			sendsByVersion[event.EvidenceVersion] = &loggedSends{
+				event.EvidenceVersion, request.ProfileKey, map[loggedPart][]int64{}, map[loggedPart]int{},
+			}
 		}
 		sends := sendsByVersion[event.EvidenceVersion]
-		sends.CountsByPart[loggedPart{event.ID, event.Section}]++
-		if event.Section == "" {
-			sends.TimesByID[event.ID] = append(sends.TimesByID[event.ID], event.Time.Unix())
+		part := loggedPart{event.ID, event.Section}
+		sends.CountsByPart[part]++
+		if event.Section == "" || event.Section == disclosure.LifeTablePartName {
+			sends.TimesByTotal[part] = append(sends.TimesByTotal[part], event.Time.Unix())
 		}
 		return nil
 	})
@@ -114,25 +118,36 @@ func (l *loggedSends) listPackets(version *disclosure.Version) (packets []attest
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(l.TimesByID), func(a, b evidence.ReleaseID) int { return bytes.Compare(a[:], b[:]) }) {
-		packets = append(packets, describeSends(version, asked, id, l))
+	compareParts := func(a, b loggedPart) int {
+		return cmp.Or(bytes.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Section, b.Section))
+	}
+	for _, total := range slices.SortedFunc(maps.Keys(l.TimesByTotal), compareParts) {
+		packets = append(packets, describeSends(version, asked, total, l))
 	}
 	return packets, nil
 }
 
 // describeSends recomputes the packet, because the log holds only its release ids. version is nil if it is lost.
-func describeSends(version *disclosure.Version, asked profile.Profile, id evidence.ReleaseID, sends *loggedSends) attestation.SentPacket {
-	sendCount := len(sends.TimesByID[id])
-	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.TimesByID[id])}
+func describeSends(
+	version *disclosure.Version, asked profile.Profile, total loggedPart, sends *loggedSends,
+) attestation.SentPacket {
+	sendCount := len(sends.TimesByTotal[total])
+	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.TimesByTotal[total])}
 	if version == nil {
 		return sent
 	}
 	scratch := &disclosure.Scratch{}
-	reply := version.ComputeReply(asked, scratch)
+	computeReply := version.ComputeReply
+	computePaidReply := version.ComputePaidReply
+	if total.Section == disclosure.LifeTablePartName {
+		computeReply = version.ComputeLifeTableReply
+		computePaidReply = version.ComputePaidLifeTableReply
+	}
+	reply := computeReply(asked, scratch)
 	version.RenumberReply(&reply)
 	current := reply.Packet
-	if current.ReleaseID != id {
-		reply, _ = version.ComputePaidReply(asked, func(other evidence.ReleaseID) bool { return other == id }, scratch)
+	if current.ReleaseID != total.ID {
+		reply, _ = computePaidReply(asked, func(other evidence.ReleaseID) bool { return other == total.ID }, scratch)
 	}
 	if reply.State != evidence.Included {
 		return sent
@@ -167,7 +182,8 @@ func describeSends(version *disclosure.Version, asked profile.Profile, id eviden
 		}
 	}
 	// Before network version 5 the bound of an outdated packet covered only further patients, and saved answers have that one.
-	if addedBound := max(disclosure.ComputeAddedBound(&current, &reply.Packet), 1); addedBound < reply.Packet.UnsentBound {
+	addedBound := max(disclosure.ComputeAddedBound(&current, &reply.Packet), 1)
+	if addedBound < reply.Packet.UnsentBound && total.Section == "" {
 		reply.Packet.UnsentBound = addedBound
 		sent.Digests = append(sent.Digests, attestation.ComputeDigest(&reply.Packet))
 	}

@@ -41,6 +41,7 @@ type Release struct {
 	PatientCount    uint64
 	Profile         string
 	// Section is empty for the totals of the profile's packet, and otherwise names a further release in that packet.
+	// Totals with a life table have disclosure.LifeTablePartName.
 	Section string
 }
 

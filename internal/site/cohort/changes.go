@@ -25,13 +25,14 @@ const (
 func (t *Table) inheritGenerations(previous *Table) Changes {
 	patientChanges := make([]patientChange, len(previous.Pseudonyms))
 	var current, earlier []*Row
-	haveSamePartners := t.newPartnerComparer(previous)
+	inheritor := t.newRowInheritor(previous)
 	for endpoint, rows := range t.EndpointRows {
 		previousRows := previous.EndpointRows[endpoint]
 		for patient := range uint32(len(patientChanges)) {
 			current, rows = cutPatientRows(current[:0], rows, patient)
 			earlier, previousRows = cutPatientRows(earlier[:0], previousRows, patient)
-			patientChanges[patient] = max(patientChanges[patient], inheritListGenerations(current, earlier, haveSamePartners))
+			change := inheritListGenerations(current, earlier, inheritor)
+			patientChanges[patient] = max(patientChanges[patient], change)
 		}
 	}
 	var changes Changes
@@ -87,14 +88,14 @@ func cutPatientRows(selected []*Row, rows []Row, patient uint32) (_ []*Row, rest
 
 // inheritListGenerations calls inheritPatientGenerations for each list, so that a change
 // of one list of regimens leaves the packets of the classes and of the other lists paid.
-func inheritListGenerations(current, previous []*Row, haveSamePartners func(row, previousRow *Row) bool) (change patientChange) {
+func inheritListGenerations(current, previous []*Row, inheritor *rowInheritor) (change patientChange) {
 	if len(selectListRows(current, 0)) > len(selectListRows(previous, 0)) {
 		change = extended
 	}
 	for len(previous) > 0 {
 		listID := previous[0].GetListID()
 		listRows := selectListRows(previous, listID)
-		if !inheritPatientGenerations(selectListRows(current, listID), listRows, haveSamePartners) {
+		if !inheritPatientGenerations(selectListRows(current, listID), listRows, inheritor) {
 			change = corrected
 		}
 		previous = previous[len(listRows):]
@@ -117,21 +118,21 @@ func selectListRows(rows []*Row, listID uint8) []*Row {
 // therapy, the patient's previous rows are a prefix of the current rows. A new
 // row can then never displace an earlier one as the counted course, so dropping
 // the later generations from a match gives the match of an earlier generation.
-func inheritPatientGenerations(current, previous []*Row, haveSamePartners func(row, previousRow *Row) bool) bool {
+func inheritPatientGenerations(current, previous []*Row, inheritor *rowInheritor) bool {
 	positions := make([]int, 0, 8)
 	position := 0
 	for _, row := range previous {
 		for position < len(current) && current[position].therapyID < row.therapyID {
 			position++
 		}
-		if position == len(current) || current[position].Fingerprint != row.Fingerprint || !haveSamePartners(current[position], row) {
+		if position == len(current) || !inheritor.canInherit(current[position], row) {
 			return false
 		}
 		positions = append(positions, position)
 		position++
 	}
 	for index, position := range positions {
-		current[position].Generation = previous[index].Generation
+		inheritor.inheritRow(current[position], previous[index])
 	}
 	return true
 }

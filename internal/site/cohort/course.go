@@ -45,6 +45,8 @@ type Course struct {
 	// IsCombination is set if the regimen has several drugs.
 	IsCombination bool
 	Outcomes      Outcomes
+	// EventTime is ignored unless the course has an outcome for alive_12m.
+	EventTime EventTime
 	// Biomarkers holds canonical findings. Courses can share the slice.
 	Biomarkers []profile.Biomarker
 	// UnreadGenes holds the genes of findings that were neither understood nor deferred. The course is not counted if one of its therapies targets one.

@@ -43,6 +43,12 @@ func (q Query) getLevel() uint8 { return min(q.listID, 1) }
 // GetEndpoint returns the index of the query's endpoint.
 func (q Query) GetEndpoint() uint8 { return q.endpoint }
 
+// StratumCount is the limit of Query.GetStratum.
+const StratumCount = stratumCount
+
+// GetStratum returns a number that identifies the query's stage and line.
+func (q Query) GetStratum() uint8 { return q.stratum }
+
 // WithEndpoint returns the query with another endpoint.
 func (q Query) WithEndpoint(endpoint profile.Endpoint) Query {
 	q.endpoint = uint8(endpoint.Index())

@@ -149,6 +149,11 @@ func (b *builder) appendRow(entry pendingRow) {
 			contentHashes[outcome] = b.hashContent(entry, row, merged)
 		}
 		row.Fingerprint = deriveFingerprint(contentHashes[outcome], endpoint, row.Attributes)
+		if endpoint == aliveIndex && t.HasEventTimes {
+			traits := t.GetTraits(&row)
+			traits.EventTime = course.EventTime
+			t.setTraits(&row, traits, b.traitsIndexes)
+		}
 		if t.EndpointRows[endpoint] == nil {
 			t.EndpointRows[endpoint] = make([]Row, cap(t.RowPatients))
 		}

@@ -55,6 +55,7 @@ type sourceCourse struct {
 	// Attributes has no therapy or outcome. Only RecoverSource sets targetAlteredBit.
 	Attributes Attributes
 	Outcomes   Outcomes
+	EventTime  EventTime
 }
 
 // HasBackgrounds reports whether the import has read Course.Regimen, Course.EarlierDrugs and Course.ECOG.
@@ -151,6 +152,10 @@ func (s *Source) internCourses(courses []Course) ([]sourceCourse, error) {
 		stored.Background = internValue(&s.Backgrounds, backgroundIndexes, string(key), background{course.EarlierDrugs, course.ECOG})
 		stored.CancerType = internValue(&s.CancerTypes, cancerTypeIndexes, course.CancerType, course.CancerType)
 		stored.Outcomes = course.Outcomes
+		stored.EventTime = EventTimeUnknown
+		if course.Outcomes[aliveIndex] != OutcomeUnknown {
+			stored.EventTime = course.EventTime
+		}
 		interned[index] = stored
 	}
 	return interned, nil
@@ -175,6 +180,8 @@ func packAttributes(course *Course) (Attributes, error) {
 		return 0, fmt.Errorf("line %d is not between 0 and %d", course.Line, lineMask)
 	case course.PatientID == "" || course.CancerType == "":
 		return 0, fmt.Errorf("patient id or cancer type %q is empty", course.CancerType)
+	case course.EventTime >= EventTimeCount:
+		return 0, fmt.Errorf("event time %d is not below %d", course.EventTime, EventTimeCount)
 	case len(course.Biomarkers) > MaxBiomarkerCount:
 		return 0, fmt.Errorf("biomarker count %d exceeds the limit of %d", len(course.Biomarkers), MaxBiomarkerCount)
 	}
@@ -200,7 +207,7 @@ func (s *Source) ListPatients() iter.Seq2[uint64, []Course] {
 				CancerType: s.CancerTypes[stored.CancerType], Stage: stages[stored.Attributes&stageMask>>stageShift], Line: int(stored.Attributes & lineMask),
 				Therapy: s.Regimens[stored.Regimen].Therapy, Drugs: s.Regimens[stored.Regimen].Drugs,
 				IsCombination: stored.Attributes.IsCombination(), Outcomes: stored.Outcomes, Biomarkers: slices.Clip(findings[start:]),
-				Regimen: s.Regimens[stored.Regimen].Regimen,
+				Regimen: s.Regimens[stored.Regimen].Regimen, EventTime: stored.EventTime,
 			})
 			if course := &courses[len(courses)-1]; s.HasBackgrounds() {
 				course.EarlierDrugs, course.ECOG = s.Backgrounds[stored.Background].EarlierDrugs, s.Backgrounds[stored.Background].ECOG

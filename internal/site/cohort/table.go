@@ -176,6 +176,8 @@ type Table struct {
 	HasDeferredPartners bool
 	// Traits holds the distinct traits of the rows. It is empty exactly before evidence format 5.
 	Traits []Traits
+	// HasEventTimes is set if a course has a Course.EventTime.
+	HasEventTimes bool
 
 	// The next fields are empty unless HasNamedDimensions holds.
 	//

@@ -14,6 +14,10 @@ type Traits struct {
 	AlteredTargets uint64
 	// ListID is the result of Row.GetListID. The masks refer to that list.
 	ListID uint8
+	// EventTime is that of the course, in a row of alive_12m. If further follow-up has changed it in
+	// ExtendedGeneration, it was EarlierEventTime before. Otherwise those two are zero.
+	EventTime, EarlierEventTime EventTime
+	ExtendedGeneration          uint16
 }
 
 // HasTraits is false for a table of evidence format 4 or earlier.

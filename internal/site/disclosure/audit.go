@@ -96,9 +96,13 @@ func (v *Version) ListReleaseRows(p profile.Profile, partName string, id evidenc
 		return v.listRowsByBlock(p)[code]
 	case PartNames[PartEarlier]:
 		p.Endpoint = profile.EndpointNoNextTreatment
+	case LifeTablePartName:
+		p.Endpoint = profile.EndpointAlive
+		fallthrough
 	default:
-		if _, rows := v.findPaidRelease(p, func(other evidence.ReleaseID) bool { return other == id }, &Scratch{}); rows != nil {
-			return rows
+		paid := v.findPaidRelease(p, func(other evidence.ReleaseID) bool { return other == id }, &Scratch{})
+		if paid.rows != nil {
+			return paid.rows
 		}
 	}
 	_, released := v.matchProfile(p)

@@ -19,18 +19,29 @@ type lookup struct {
 	tallyRecord []byte
 	// The matched rows are Scratch.rows[rowStart:rowEnd].
 	rowStart, rowEnd int
+	// triesLifeTable is set if the request needs a life table, and the version may have one for query.
+	triesLifeTable bool
+}
+
+// getMatchedQuery returns the query of the matched rows.
+func (l *lookup) getMatchedQuery() cohort.Query {
+	if l.triesLifeTable {
+		return l.query.WithEndpoint(profile.EndpointAlive)
+	}
+	return l.query
 }
 
 // ComputeReply returns the result of Release as a reply. The
 // packet's counts are valid until the next use of scratch.
 func (v *Version) ComputeReply(p profile.Profile, scratch *Scratch) evidence.Reply {
-	v.StartReplies([]profile.Profile{p}, scratch)
+	v.StartReplies([]profile.Profile{p}, nil, scratch)
 	return v.FinishReply(0, scratch)
 }
 
 // StartReplies begins ComputeReply for each of profiles. One reply needs about a dozen dependent loads from
 // cold memory, so each step is done for all profiles before the next. See journal/site-query-cost.md.
-func (v *Version) StartReplies(profiles []profile.Profile, scratch *Scratch) {
+// needsLifeTable is nil, or marks the profiles that get ComputeLifeTableReply instead.
+func (v *Version) StartReplies(profiles []profile.Profile, needsLifeTable []bool, scratch *Scratch) {
 	scratch.lookups, scratch.rows = scratch.lookups[:0], scratch.rows[:0]
 	scratch.indexPrefetcher.PrefetchLists(v.index, profiles)
 	for index := range profiles {
@@ -41,29 +52,29 @@ func (v *Version) StartReplies(profiles []profile.Profile, scratch *Scratch) {
 		l := lookup{query: query, maxPatientCount: maxPatientCount}
 		l.emptyState, l.emptyReason = v.getEmptyReply(&profiles[index])
 		if maxPatientCount > 0 {
+			l.triesLifeTable = needsLifeTable != nil && needsLifeTable[index] && v.canSendLifeTable(query.GetEndpoint())
 			l.cancerType = v.index.GetCancerTypeIndex(profiles[index].CancerType)
 		}
 		scratch.lookups = append(scratch.lookups, l)
-		if maxPatientCount >= broadCourseCount {
+		if l.mayHaveTally() {
 			scratch.recordPrefetcher.addHash(query.GetHash())
 		}
 	}
 	scratch.recordPrefetcher.prefetchRecords(&v.stored.Tallies)
 	for index := range scratch.lookups {
 		l := &scratch.lookups[index]
-		// A query over few patients rarely has a precomputed tally, and matching it gives the same one.
-		if l.maxPatientCount >= broadCourseCount {
+		if l.mayHaveTally() {
 			l.tallyRecord, _ = v.stored.Tallies.findRecord(l.query.GetHash())
 		}
 		if l.needsMatch() {
-			scratch.indexPrefetcher.AddQuery(v.index, l.query)
+			scratch.indexPrefetcher.AddQuery(v.index, l.getMatchedQuery())
 		}
 	}
 	scratch.indexPrefetcher.PrefetchPostings()
 	for index := range scratch.lookups {
 		if l := &scratch.lookups[index]; l.needsMatch() {
 			// Match compares each row with the one before it, which must not be another profile's.
-			scratch.matched = v.index.Match(scratch.matched[:0], l.query)
+			scratch.matched = v.index.Match(scratch.matched[:0], l.getMatchedQuery())
 			l.rowStart, l.rowEnd = len(scratch.rows), len(scratch.rows)+len(scratch.matched)
 			scratch.rows = append(scratch.rows, scratch.matched...)
 			if len(scratch.matched) >= v.stored.Policy.Floor {
@@ -74,6 +85,12 @@ func (v *Version) StartReplies(profiles []profile.Profile, scratch *Scratch) {
 	scratch.recordPrefetcher.prefetchBuckets(&v.stored.exceptions)
 }
 
+// mayHaveTally is false for a life table, which is never precomputed. A query over few patients rarely
+// has a precomputed tally, and matching it gives the same one.
+func (l *lookup) mayHaveTally() bool {
+	return l.maxPatientCount >= broadCourseCount && !l.triesLifeTable
+}
+
 func (l *lookup) needsMatch() bool { return l.maxPatientCount > 0 && l.tallyRecord == nil }
 
 // FinishReply returns the reply for the profile at index in the last StartReplies. It must be called
@@ -81,12 +98,17 @@ func (l *lookup) needsMatch() bool { return l.maxPatientCount > 0 && l.tallyReco
 func (v *Version) FinishReply(index int, scratch *Scratch) evidence.Reply {
 	var t tally
 	l := &scratch.lookups[index]
-	if l.tallyRecord != nil {
+	scratch.parts, scratch.retainedCounts = scratch.parts[:0], scratch.retainedCounts[:0]
+	if l.triesLifeTable {
+		if reply, hasTable := v.finishLifeTableReply(l, scratch); hasTable {
+			return reply
+		}
+		t = v.findTally(l.query, scratch)
+	} else if l.tallyRecord != nil {
 		t = parseTally(l.tallyRecord, v.countTherapies(l.query.GetListID()), scratch)
 	} else if rows, generation := v.selectReleasedRows(scratch.rows[l.rowStart:l.rowEnd:l.rowEnd], scratch); len(rows) > 0 {
 		t = v.newTally(rows, generation, scratch)
 	}
-	scratch.parts, scratch.retainedCounts = scratch.parts[:0], scratch.retainedCounts[:0]
 	packet, isReleased := v.newPacket(scratch.retainCounts(t), l.query, scratch)
 	if !isReleased {
 		return evidence.Reply{State: l.emptyState, Reason: l.emptyReason}

@@ -24,10 +24,10 @@ func (v *Version) BuildBounds(networkVocabulary *vocabulary.Vocabulary, catalogK
 	if catalogKey != nil && v.stored.ChangedTerms == nil {
 		builder := evidence.TableBuilder{CatalogKey: catalogKey, PriorityGenes: profile.ListPriorityGenes(), MaxKeyCount: maxKeyCount}
 		seed := binary.BigEndian.Uint64(deriveKey(v.key, "bound table seed")) + v.Number()<<32
-		v.visitScope(cohort.ScopeClasses, builder.NewVisitor)
+		v.visitScope(cohort.ScopeClasses, true, builder.NewVisitor)
 		builder.Finish(bounds, seed)
 		if v.HasNamedDimensions() && builder.StartNamedTable(bounds) {
-			v.visitScope(cohort.ScopeNamed, builder.NewVisitor)
+			v.visitScope(cohort.ScopeNamed, true, builder.NewVisitor)
 			builder.Finish(bounds, ^seed)
 		}
 	}

@@ -269,6 +269,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 			stored.NoiseGeneration = uint16(len(stored.Numbers))
 		}
 		stored.PrunedGeneration = previous.stored.PrunedGeneration
+		stored.HasHadLifeTables = previous.stored.HasHadLifeTables
+		stored.LifeTableGeneration = previous.stored.LifeTableGeneration
 		stored.SectionsGeneration, stored.ReleasesWithoutPartners = previous.stored.SectionsGeneration, previous.stored.ReleasesWithoutPartners
 		if !previous.HasSections() && !input.OmitsSections {
 			stored.SectionsGeneration = uint16(len(stored.Numbers))
@@ -304,7 +306,7 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 		personLinks, stored.AppliedLinkCount = nil, 0
 	}
 	paging := pagingOptions{input.ScratchDirectory, cmp.Or(input.residentBytes, defaultResidentBytes)}
-	earlier := newHistory(len(state.source.Pseudonyms), personLinks, paging)
+	earlier := newHistory(len(state.source.Pseudonyms), personLinks, stored.HasHadLifeTables, paging)
 	tallies := newTallyLog(paging.divideMemory(minorListDivisor))
 	defer earlier.freeResources()
 	defer tallies.closeFiles()
@@ -353,6 +355,7 @@ func finishVersion(ctx context.Context, stored *storedVersion, input *BuildInput
 	if version.HasSections() {
 		stored.sections = g.sections.buildTable()
 	}
+	stored.ReleasesWithoutLifeTable = g.listReleasesWithoutTable()
 	state.readRetired = g.history.listRetired(g.computeReleaseMoments, paging.divideMemory(minorListDivisor))
 	earlier.freeResources()
 	if tallies.chunks.file != nil {
@@ -381,6 +384,10 @@ func (s *storedVersion) resolveTable(input *BuildInput, previousTable *cohort.Ta
 	}
 	if s.Table, s.Changes, err = buildTable(state.source, input.Definition, input.Key, previousTable); err != nil {
 		return err
+	}
+	if s.Table.HasEventTimes && (input.Previous == nil || !input.Previous.HasLifeTables()) {
+		s.HasHadLifeTables = true
+		s.LifeTableGeneration = s.Table.Generation
 	}
 	if input.Reverted != nil {
 		s.Table.RestoreGenerations(input.Reverted.stored.Table)

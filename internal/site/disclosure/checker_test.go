@@ -107,6 +107,7 @@ func (c *releaseChecker) newExport(courses []cohort.Course) *export {
 		histories := map[string][]int{}
 		for _, course := range courses {
 			current.contributions[endpoint] = append(current.contributions[endpoint], newContribution(&course, endpoint))
+			course.EventTime = cohort.EventTimeUnknown // tableChecker audits it.
 			if course.Outcomes = (cohort.Outcomes{course.Outcomes[endpoint]}); course.Outcomes[0] != cohort.OutcomeUnknown {
 				histories[course.PatientID] = append(histories[course.PatientID], c.internText(fmt.Sprint(course)))
 			}
@@ -168,7 +169,7 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 func listVisitedCounts(version *Version) map[string]int {
 	var mutex sync.Mutex
 	counts := map[string]int{}
-	version.visitScope(cohort.ScopeClasses, func() func(profile.Profile, int) {
+	version.visitScope(cohort.ScopeClasses, false, func() func(profile.Profile, int) {
 		return func(p profile.Profile, patientCount int) {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -35,6 +35,9 @@ func (v *Version) ComputeReleasesDigest(parentID [16]byte) []byte {
 	if v.HasSections() {
 		writeRecords(v.stored.sections.recordCount, v.stored.sections.listRecords)
 	}
+	if v.stored.HasHadLifeTables {
+		fmt.Fprintln(output, v.stored.LifeTableGeneration, v.stored.ReleasesWithoutLifeTable)
+	}
 	_ = output.Flush()
 	return mac.Sum(nil)
 }

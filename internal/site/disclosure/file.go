@@ -105,6 +105,12 @@ type storedVersion struct {
 	SectionsGeneration uint16
 	// ReleasesWithoutPartners holds the sorted hashCourses of the releases that guard.checkPartners has selected.
 	ReleasesWithoutPartners []uint64
+	// HasHadLifeTables is set from the first generation with event times on.
+	// LifeTableGeneration is the last generation that had them while the preceding one had none.
+	HasHadLifeTables    bool
+	LifeTableGeneration uint16
+	// ReleasesWithoutLifeTable holds the sorted hashCourses of the current releases that failed guard.checkLifeTable.
+	ReleasesWithoutLifeTable []uint64
 	// exceptions maps the hashCourses of a matched set to its decision, unless that is
 	// the default. Profiles that match the same courses share a record.
 	exceptions packedTable

@@ -35,6 +35,8 @@ type guard struct {
 	tallies              *tallyLog
 	// linkGuard is nil unless BuildInput.WalksLinks applies.
 	linkGuard *linkGuard
+	// releasesWithoutTable holds the hashCourses of the releases that failed checkLifeTable.
+	releasesWithoutTable []uint64
 
 	record                          []byte
 	matched, rows, subset, released []cohort.Row
@@ -104,13 +106,18 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 		}
 		g.history.markCurrent(&released)
 		d.generation = released.Generation
-		if released.CourseHash == m.CourseHash && d.generation == g.version.stored.getDefaultGeneration(m.MaxGeneration) {
-			return nil, true
-		}
+		isDefault = released.CourseHash == m.CourseHash &&
+			d.generation == g.version.stored.getDefaultGeneration(m.MaxGeneration)
 	}
-	g.record = d.appendRecord(g.record[:0])
-	g.exceptions.addRecord(m.CourseHash, g.record)
-	return g.record, false
+	if !isDefault {
+		g.record = d.appendRecord(g.record[:0])
+		g.exceptions.addRecord(m.CourseHash, g.record)
+		exception = g.record
+	}
+	if isReleased {
+		g.checkLifeTable(&released, m, &d)
+	}
+	return exception, isDefault
 }
 
 // addCourseMoments completes the sketch of r, which is m without the omitted patients, and which precedes evidence format 5.
@@ -188,6 +195,9 @@ func (g *guard) searchRelease(m *match) (release, []uint32, bool) {
 			s = s.omitPatients(g.getRows(m), omitted)
 		}
 		if existing, isFound := g.history.findRelease(s.CourseHash); !isFound {
+			if len(omitted) > 0 && g.history.hasLifeTables {
+				g.version.setTableDigest(&s, g.getRemainingRows(m, omitted))
+			}
 			renumbered := g.findConflicts(&s, func() []cohort.Row { return g.getRemainingRows(m, omitted) })
 			if len(g.conflicts) == 0 {
 				g.history.setRenumbered(renumbered)
@@ -213,11 +223,26 @@ func (g *guard) searchRelease(m *match) (release, []uint32, bool) {
 	return release{}, nil, false
 }
 
-// findConflicts sets g.conflicts to releases that are too near to s, which is no release and summarizes the result of getRows.
+// findConflicts sets g.conflicts to releases that are too near to s, which summarizes the result of getRows.
 // If there are none, it returns the result of renumberRows.
 func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) *renumberedRelease {
-	areCoursesNear := func(other release) bool { return g.areCoursesNear(getRows(), &other) }
-	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other releaseReference) bool { return g.history.hasNearCourses(s, other, areCoursesNear) })
+	var ownMoments moments
+	getMoments := func(other *release) (_, _ moments) {
+		if ownMoments.results == [5]uint64{} {
+			ownMoments = g.version.computeAllMoments(getRows(), s.Generation)
+		}
+		return ownMoments, g.getMoments(other)
+	}
+	areCoursesNear := func(other release) bool {
+		if other.CourseHash == s.CourseHash {
+			return false
+		}
+		own, others := getMoments(&other)
+		return own.isNear(&others)
+	}
+	g.conflicts = g.history.appendConflicts(g.conflicts[:0], s, func(other releaseReference) bool {
+		return g.history.hasNearCourses(s, other, areCoursesNear) || g.history.hasNearLifeTable(s, other, getMoments)
+	})
 	if len(g.conflicts) == 0 && g.linkGuard != nil {
 		g.conflicts = g.linkGuard.appendLinkedConflicts(g.conflicts, s, getRows)
 	}
@@ -312,7 +337,7 @@ func (g *guard) computeReleaseMoments(r *release) moments {
 			g.released = d.appendReleased(g.released[:0], g.released)
 		}
 	}
-	return version.computeMoments(g.released)
+	return version.computeAllMoments(g.released, r.Generation)
 }
 
 // enqueueAlternatives queues ways out of the conflicts of the probed rows.

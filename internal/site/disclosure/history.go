@@ -31,6 +31,9 @@ type releaseRecord struct {
 	releaseKind
 	// hasCurrentQuery is set if query is of the version being built, whatever the Generation.
 	hasCurrentQuery bool
+	// isTableChecked is set by guard.checkLifeTable.
+	isTableChecked bool
+	tableDigest
 }
 
 // release is a copy of a set of courses that some generation made releasable. history.updateRelease stores a change.
@@ -87,16 +90,20 @@ type history struct {
 	renumbered *history
 	// prefixLists is nil unless the guard has a linkGuard.
 	prefixLists prefixLists
+	// hasLifeTables is set if the version being built or an earlier one has event times.
+	hasLifeTables bool
 	// candidates is a buffer of findRelease.
 	candidates []uint32
 }
 
-func newHistory(patientCount int, links []idLink, paging pagingOptions) *history {
+func newHistory(patientCount int, links []idLink, hasLifeTables bool, paging pagingOptions) *history {
 	minorPaging := paging.divideMemory(minorListDivisor)
 	h := &history{releases: newPagedList[releaseRecord](paging), links: newPagedList[releaseLink](paging.divideMemory(2)), moments: newPagedList[moments](minorPaging)}
 	h.patientSets.sumsOf, h.patientSets.keysOf = newPagedList[indexSums](paging.divideMemory(2)), newPagedList[patientKeys](minorPaging)
+	h.hasLifeTables = hasLifeTables
 	if len(links) > 0 {
-		h.persons, h.renumbered = newPersonMap(links, patientCount), newHistory(patientCount, nil, minorPaging)
+		h.persons = newPersonMap(links, patientCount)
+		h.renumbered = newHistory(patientCount, nil, hasLifeTables, minorPaging)
 	}
 	return h
 }
@@ -128,7 +135,10 @@ func (h *history) getPatientSums(r *release) patientSums {
 }
 
 func (h *history) getSketch(r *release) sketch {
-	return sketch{r.CourseHash, h.getPatientSums(r), *h.patientSets.keysOf.getElement(r.setIndex), r.CourseMoments, r.Generation, r.releaseKind}
+	return sketch{
+		r.CourseHash, h.getPatientSums(r), *h.patientSets.keysOf.getElement(r.setIndex),
+		r.CourseMoments, r.Generation, r.releaseKind, r.tableDigest,
+	}
 }
 
 func (h *history) isCurrent(index uint32) bool { return *h.flags.getElement(index)&currentFlag != 0 }
@@ -154,6 +164,7 @@ func (h *history) addRelease(s *sketch, query cohort.Query, splitTypeEnd uint16,
 	record := releaseRecord{
 		CourseHash: s.CourseHash, CourseMoments: s.CourseMoments, query: query, PatientCount: s.PatientCount,
 		setIndex: h.patientSets.addSet(s), Generation: s.Generation, splitTypeEnd: splitTypeEnd, releaseKind: s.releaseKind,
+		tableDigest: s.tableDigest,
 	}
 	if m != nil {
 		record.momentsEnd = h.moments.addElement(m) + 1

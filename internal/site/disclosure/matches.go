@@ -328,6 +328,9 @@ func (w *matchWorker) addMatch(s *cohort.Selection, rows []cohort.Row) {
 // summarizeRows sets the sketch, previous decision and tally of m. It appends the tally to tallies.
 func (w *matchWorker) summarizeRows(m *match, rows []cohort.Row, tallies []byte) []byte {
 	m.sketch = newSketch(rows, m.Query.GetEndpoint(), w.guard.generation)
+	if w.guard.history.hasLifeTables {
+		w.version.setTableDigest(&m.sketch, rows)
+	}
 	m.previous = w.guard.findPreviousDecision(rows, &w.scratch)
 	if needsTally(&m.Selection) {
 		t, start := w.version.countRows(rows, m.CourseHash, m.PatientCount, w.version.stored.getDefaultGeneration(m.MaxGeneration), &w.scratch), len(tallies)

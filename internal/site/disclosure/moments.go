@@ -15,6 +15,8 @@ type moments struct {
 	strata, combinations [5]uint32
 	// partners is the same for the partners, and zero before format 5.
 	partners [5]uint32
+	// table is set only by computeAllMoments. history.hasNearLifeTable compares it.
+	table tableMoments
 }
 
 func (v *Version) computeMoments(rows []cohort.Row) (m moments) {
@@ -28,6 +30,13 @@ func (v *Version) computeMoments(rows []cohort.Row) (m moments) {
 			addPowers(&m.partners, uint32(cohort.MixBits(patientHash+v.index.GetPartnerCode(row))), uint32(patientHash))
 		}
 	}
+	return m
+}
+
+// computeAllMoments is computeMoments with the life table, for a release that generation made.
+func (v *Version) computeAllMoments(rows []cohort.Row, generation uint16) moments {
+	m := v.computeMoments(rows)
+	m.table = v.computeTableMoments(rows, generation, nil)
 	return m
 }
 

@@ -84,7 +84,7 @@ func TestScratchFileIsEncryptedAndAuthenticated(t *testing.T) {
 func TestHistoryKeepsFewBytesOfAReleaseInMemory(t *testing.T) {
 	const setCount, endpointCount, maxBytesPerRelease = 100_000, 3, 30
 	random, heapBefore := rand.New(rand.NewPCG(1, 2)), measureHeap()
-	h := newHistory(200_000, nil, pagingOptions{t.TempDir(), 1 << 20})
+	h := newHistory(200_000, nil, false, pagingOptions{t.TempDir(), 1 << 20})
 	defer h.freeResources()
 	for range setCount {
 		rows := make([]cohort.Row, 3+random.IntN(20))

@@ -18,27 +18,38 @@ import (
 // The packet's counts are valid until the next use of scratch, whose ListParts returns the release.
 func (v *Version) ComputePaidReply(p profile.Profile, isPaid func(evidence.ReleaseID) bool, scratch *Scratch) (evidence.Reply, bool) {
 	scratch.parts = scratch.parts[:0]
-	packet, rows := v.findPaidRelease(p, isPaid, scratch)
-	if rows == nil {
+	paid := v.findPaidRelease(p, isPaid, scratch)
+	if paid.rows == nil {
 		return evidence.Reply{}, false
 	}
+	packet := paid.packet
 	scratch.parts = append(scratch.parts, Part{Kind: PartTotal, ID: packet.ReleaseID, PatientCount: packet.PatientCount})
 	return evidence.Reply{State: evidence.Included, Packet: packet}, true
 }
 
-// findPaidRelease returns the packet of ComputePaidReply and its rows, or nil rows. For each generation it
+// paidRelease holds the packet of ComputePaidReply, with its rows and the generation of its id.
+// rows is nil if there is none.
+type paidRelease struct {
+	packet     evidence.Packet
+	rows       []cohort.Row
+	generation uint16
+}
+
+// findPaidRelease returns the release of ComputePaidReply. For each generation it
 // tries the rows that the profile matched in it, with and without the patients whom the guard now omits.
-func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.ReleaseID) bool, scratch *Scratch) (evidence.Packet, []cohort.Row) {
+func (v *Version) findPaidRelease(
+	p profile.Profile, isPaid func(evidence.ReleaseID) bool, scratch *Scratch,
+) paidRelease {
 	query, maxPatientCount := v.index.Resolve(p)
 	if maxPatientCount == 0 {
-		return evidence.Packet{}, nil
+		return paidRelease{}
 	}
 	matched := v.index.Match(nil, query)
 	current := v.findDecision(matched, nil)
 	rows := current.appendReleased(nil, matched)
 	currentPacket, hasPacket := v.newPacket(v.newTally(rows, current.generation, scratch), query, scratch)
 	if !hasPacket {
-		return evidence.Packet{}, nil
+		return paidRelease{}
 	}
 	omissions := [][]uint32{nil}
 	if len(current.omitted) > 0 {
@@ -64,10 +75,13 @@ func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.Releas
 				packet.UnsentBound = max(ComputeAddedBound(&currentPacket, &packet)+evidence.RoundUpToStep(countChangedPatients(matched, &current, &candidate)), 1)
 			}
 			packet.EvidenceVersion = max(packet.EvidenceVersion, v.stored.Numbers[v.findLastGeneration(matched, candidate.generation)])
-			return packet, rows
+			if packet.ReleaseID == currentPacket.ReleaseID {
+				return paidRelease{packet, rows, current.generation}
+			}
+			return paidRelease{packet, rows, candidate.generation}
 		}
 	}
-	return evidence.Packet{}, nil
+	return paidRelease{}
 }
 
 // ComputeAddedBound returns by how many patients the catalog's bound of current exceeds paid.

@@ -10,7 +10,7 @@ import (
 
 func TestCrowdedHistoryFindsEveryConflictAmongFewCandidates(t *testing.T) {
 	const patientCount, releaseCount = 40, 12_000
-	random, h := rand.New(rand.NewPCG(1, 2)), newHistory(patientCount, nil, pagingOptions{t.TempDir(), 1 << 16})
+	random, h := rand.New(rand.NewPCG(1, 2)), newHistory(patientCount, nil, false, pagingOptions{t.TempDir(), 1 << 16})
 	newMaskSketch := func(patientMask uint64) sketch {
 		var rows []cohort.Row
 		for ; patientMask != 0; patientMask &= patientMask - 1 {

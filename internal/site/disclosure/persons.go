@@ -38,6 +38,8 @@ func (v *Version) renumberRelease(original *sketch, rows []cohort.Row, persons p
 	slices.SortFunc(renumbered, func(a, b cohort.Row) int { return cmp.Compare(a.Patient, b.Patient) })
 	result := &renumberedRelease{newSketch(renumbered, original.Endpoint, original.Generation), v.computeMoments(renumbered)}
 	result.sketch.CourseMoments = courses.CourseMoments
+	result.moments.table = v.computeTableMoments(rows, original.Generation, persons)
+	result.sketch.tableDigest = result.moments.table.getDigest()
 	return result
 }
 
@@ -64,6 +66,10 @@ func (h *history) renumberRetired(ctx context.Context, previous *Version, firstC
 		if r := h.getRelease(index); h.isLatest(&r) {
 			pendingCounts[r.Generation]++
 			isPending[r.CourseHash] = true
+			// The version that made the release lacks the event times of its life table.
+			if first := previous.stored.LifeTableGeneration; r.Generation < first && r.tableDigest != (tableDigest{}) {
+				pendingCounts[first]++
+			}
 		}
 	}
 	for generation, number := range slices.Backward(numbers) {
@@ -117,7 +123,10 @@ func (h *history) listPersonConflicts(s *sketch, renumbered *renumberedRelease) 
 		if renumbered == nil || !isNear || d.getDistance() > 0 {
 			return true
 		}
-		return h.renumbered.hasNearCourses(probe, other, func(other release) bool { return renumbered.moments.isNear(new(h.renumbered.getMoments(&other))) })
+		getMoments := func(other *release) (_, _ moments) { return renumbered.moments, h.renumbered.getMoments(other) }
+		areNear := func(other release) bool { return renumbered.moments.isNear(new(h.renumbered.getMoments(&other))) }
+		return h.renumbered.hasNearCourses(probe, other, areNear) ||
+			h.renumbered.hasNearLifeTable(probe, other, getMoments)
 	}
 	// addConflicts keeps the candidates of source that stand for their courses by person.
 	addConflicts := func(source *history, isNearWithSamePatients func(releaseReference) bool) {

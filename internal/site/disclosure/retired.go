@@ -20,6 +20,7 @@ type retiredRelease struct {
 	Generation                         uint16
 	Endpoint, ListID                   uint8
 	CourseMoments                      [5]uint32
+	TableMoments                       tableMoments
 	// IsRenumbered marks a release of history.renumbered. It precedes its original, which the preceding release requires.
 	IsRenumbered bool
 }
@@ -53,8 +54,8 @@ func (h *history) addVersion(ctx context.Context, input *BuildInput, readRetired
 		}
 		target.addRetired(&sketch{
 			r.CourseHash, patientSums{r.Mask, indexSums{r.IndexSquareSum, r.IndexSum, r.PatientCount}}, patientKeys{r.Prefix, r.NextPatients, r.ClassHashes},
-			r.CourseMoments, r.Generation, releaseKind{r.Endpoint, r.ListID},
-		}, &moments{r.Moments, r.StratumMoments, r.CombinationMoments, r.PartnerMoments})
+			r.CourseMoments, r.Generation, releaseKind{r.Endpoint, r.ListID}, r.TableMoments.getDigest(),
+		}, &moments{r.Moments, r.StratumMoments, r.CombinationMoments, r.PartnerMoments, r.TableMoments})
 	})
 	if err != nil {
 		return false, err
@@ -108,9 +109,10 @@ func (v *Version) collectReleases(isExcluded func(courseHash uint64, generation 
 					position--
 				}
 				ranked := rankedRelease{newSketch(rows, query.GetEndpoint(), generation), query, splitTypeEnd, r.enumerator.GetGroupNumber(), rank, nil, nil}
+				v.setTableDigest(&ranked.sketch, rows)
 				ranked.renumbered = v.renumberRelease(&ranked.sketch, rows, persons)
 				if needsMoments && len(rows) >= minEagerRowCount {
-					ranked.moments = new(v.computeMoments(rows))
+					ranked.moments = new(v.computeAllMoments(rows, generation))
 				}
 				releases = slices.Insert(releases, position, ranked)
 			}
@@ -129,7 +131,8 @@ func (h *history) listRetired(computeMoments func(*release) moments, paging pagi
 	addRetired := func(s sketch, m moments, isRenumbered bool) {
 		retired.addElement(&retiredRelease{
 			s.CourseHash, s.Mask, s.IndexSquareSum, m.results, m.strata, m.combinations, m.partners,
-			s.IndexSum, s.PatientCount, s.Prefix, s.ClassHashes, s.NextPatients, s.Generation, s.Endpoint, s.ListID, s.CourseMoments, isRenumbered,
+			s.IndexSum, s.PatientCount, s.Prefix, s.ClassHashes, s.NextPatients, s.Generation, s.Endpoint, s.ListID,
+			s.CourseMoments, m.table, isRenumbered,
 		})
 	}
 	for index := range h.releases.length {

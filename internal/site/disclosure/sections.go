@@ -27,10 +27,15 @@ type Part struct {
 	PatientCount int32
 	// CancerType is set for PartBlock.
 	CancerType string
+	// HasLifeTable can be set for PartTotal.
+	HasLifeTable bool
 }
 
-// AppendName appends the part's name in the audit log, which is empty for the total.
+// AppendName appends the part's name in the audit log, which is empty for a total without a life table.
 func (p *Part) AppendName(buffer []byte) []byte {
+	if p.HasLifeTable {
+		return append(buffer, LifeTablePartName...)
+	}
 	buffer = append(buffer, PartNames[p.Kind]...)
 	if p.Kind == PartBlock {
 		buffer = append(append(buffer, ' '), p.CancerType...)
@@ -46,6 +51,8 @@ type sectionBuffers struct {
 	earlier        evidence.Packet
 	retainedCounts []int32
 	totalPartners  []evidence.Partner
+	lifeTable      []evidence.LifeTableRow
+	sixMonthRows   []cohort.Row
 }
 
 // ListParts returns the distinct releases of the last reply, in the order of their kinds.
@@ -101,7 +108,9 @@ func (v *Version) addBlocks(packet *evidence.Packet, query cohort.Query, scratch
 		block := evidence.Block{CancerType: v.stored.Table.CancerTypes[stored.cancerType]}
 		block.Packet, _ = v.newPacket(t, query, scratch) // A block reaches the floor, and has no noise.
 		if t.patientCount < packet.PatientCount {
-			scratch.parts = append(scratch.parts, Part{PartBlock, block.Packet.ReleaseID, t.patientCount, block.CancerType})
+			scratch.parts = append(scratch.parts, Part{
+				Kind: PartBlock, ID: block.Packet.ReleaseID, PatientCount: t.patientCount, CancerType: block.CancerType,
+			})
 		}
 		block.Packet.ReleaseID, block.Packet.EvidenceVersion = evidence.ReleaseID{}, 0
 		scratch.blocks, remainderCount = append(scratch.blocks, block), remainderCount-t.patientCount
@@ -114,14 +123,18 @@ func (v *Version) addBlocks(packet *evidence.Packet, query cohort.Query, scratch
 }
 
 // computeTally returns the tally of the release of query, without partners. It is valid until the next reply.
-func (v *Version) computeTally(query cohort.Query, scratch *Scratch) (t tally) {
-	if record, isPrecomputed := v.stored.Tallies.findRecord(query.GetHash()); isPrecomputed {
-		t = parseTally(record, v.countTherapies(query.GetListID()), scratch)
-	} else {
-		scratch.matched = v.index.Match(scratch.matched[:0], query)
-		rows, generation := v.selectReleasedRows(scratch.matched, scratch)
-		t = v.newTally(rows, generation, scratch)
-	}
+func (v *Version) computeTally(query cohort.Query, scratch *Scratch) tally {
+	t := v.findTally(query, scratch)
 	t.partners = nil
 	return scratch.retainCounts(t)
+}
+
+// findTally returns the tally of the release of query. It is valid until the next tally.
+func (v *Version) findTally(query cohort.Query, scratch *Scratch) tally {
+	if record, isPrecomputed := v.stored.Tallies.findRecord(query.GetHash()); isPrecomputed {
+		return parseTally(record, v.countTherapies(query.GetListID()), scratch)
+	}
+	scratch.matched = v.index.Match(scratch.matched[:0], query)
+	rows, generation := v.selectReleasedRows(scratch.matched, scratch)
+	return v.newTally(rows, generation, scratch)
 }

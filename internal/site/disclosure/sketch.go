@@ -26,6 +26,8 @@ type sketch struct {
 	// Generation is the one that first made the set releasable.
 	Generation uint16
 	releaseKind
+	// tableDigest is zero unless Version.setTableDigest has set it.
+	tableDigest
 }
 
 // patientSums holds what comparePatients needs.
@@ -96,6 +98,7 @@ func newSketch(rows []cohort.Row, endpoint uint8, generation uint16) sketch {
 // omitPatients returns the sketch of rows, which s summarizes, without the omitted patients.
 func (s *sketch) omitPatients(rows []cohort.Row, omitted []uint32) sketch {
 	subset := *s
+	subset.tableDigest = tableDigest{}
 	for _, patient := range omitted {
 		start := sort.Search(len(rows), func(index int) bool { return rows[index].Patient >= patient })
 		end := start
@@ -131,6 +134,7 @@ func (s *sketch) addDisjoint(other *sketch) {
 		s.CourseMoments[power] += moment
 	}
 	s.ListID |= other.ListID // It is 0 for an empty set.
+	s.tableDigest = tableDigest{}
 }
 
 func (s *sketch) setPrefix(rows []cohort.Row, omitted []uint32) {
@@ -151,6 +155,11 @@ var outcomeWeights = func() (weights [8]uint32) {
 	}
 	return weights
 }()
+
+// getCourseWeight returns the weight of a course in sketch.CourseMoments.
+func getCourseWeight(outcomeCode uint32, patientHash uint64) uint32 {
+	return outcomeWeights[outcomeCode%8] * (uint32(patientHash>>32) | 1)
+}
 
 // addRows adds whole patients to the sums if sign is 1, and removes them if it is −1. The
 // loop has no branch on a row, because the number of a patient's rows is unpredictable.
@@ -176,7 +185,7 @@ func (s *sketch) addRows(rows []cohort.Row, sign int) {
 		countedCourses = countedCourses&^firstRowMask | 0b11
 		newCourseMask := uint32(countedCourses>>courseBit&1) - 1
 		countedCourses |= 1 << courseBit
-		weight := uint32(sign) * outcomeWeights[outcomeCode%8] * (uint32(patientHash>>32) | 1)
+		weight := uint32(sign) * getCourseWeight(outcomeCode, patientHash)
 		addPowers(&s.CourseMoments, weight&newCourseMask, uint32(patientHash))
 	}
 	s.CourseHash += uint64(sign) * courseHash

@@ -142,6 +142,9 @@ func WriteCatalog(output io.Writer, cfg *config.Site, hasProfiles bool) error {
 	}
 	fmt.Fprintf(table, "A keyed table holds the rounded patient count of the packets of %d profiles. A coordinator can read\n"+
 		"only those that someone has asked about. `oncopool site catalog --profiles` lists them.\n", all.profileCount)
+	if version.HasLifeTables() {
+		fmt.Fprintln(table, "For life tables, no_next_treatment_6m has the count of alive_12m if that is larger.")
+	}
 	if hasProfiles {
 		fmt.Fprint(table, "\nPROFILE\tPATIENTS, AT MOST\n")
 	}

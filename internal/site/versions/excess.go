@@ -94,7 +94,7 @@ func findMaxCoarseExcess(version *disclosure.Version, bounds *evidence.Bounds) i
 // findMaxExcess returns the most by which a packet of version exceeds its bound.
 func findMaxExcess(version *disclosure.Version, bounds *evidence.Bounds, catalogKey []byte) int {
 	excesses := []*int{new(int)}
-	version.VisitReleases(func() func(profile.Profile, int) {
+	version.VisitBounds(func() func(profile.Profile, int) {
 		excess, tokenizer := new(int), evidence.NewTokenizer(catalogKey)
 		excesses = append(excesses, excess)
 		var key []byte

@@ -23,6 +23,10 @@ import (
 // maxRemovedPercent is the share of patients that a refresh may remove without confirmation.
 const maxRemovedPercent = 10
 
+// LifeTableNetworkVersion is the network version from which an import stores cohort.Course.EventTime.
+// The preceding release could not repeat a rebuild of such evidence, because its guard ignores the life tables.
+const LifeTableNetworkVersion = 6
+
 // Errors of Import that an ImportOptions field overrides.
 var (
 	ErrMassRemoval   = errors.New("the export removes many patients")
@@ -245,6 +249,11 @@ func buildSuccessor(ctx context.Context, versions *Store, snapshot *HeadSnapshot
 	input.DefinitionDependentRowCount, input.DependentTerms = export.DefinitionDependentRowCount, export.DependentTerms
 	input.Declarations = disclosure.Declarations{DeletedIDs: export.DeletedPatientIDs, UncountedIDs: export.UncountedPatientIDs, AreRemovalsConfirmed: options.ConfirmRemovals}
 	networkVersion := config.GetNetworkVersion()
+	if networkVersion < LifeTableNetworkVersion {
+		for index := range input.Courses {
+			input.Courses[index].EventTime = cohort.EventTimeUnknown
+		}
+	}
 	draft, err := runUntilCancelled(ctx, func() (*disclosure.Draft, error) { return disclosure.NewDraft(input) })
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -27,6 +28,9 @@ func (site *Site) ListCourses(month int) []cohort.Course {
 				Therapy: course.Therapy, Drugs: drugs, IsCombination: len(drugs) > 1, Biomarkers: biomarkers,
 				Outcomes: cohort.Outcomes{cohort.NewOutcome(course.isResponse()), followUp.DecideNoNextTreatment().GetOutcome(), followUp.DecideAlive().GetOutcome()},
 			})
+			if followUp.DecideAlive() != timeline.Undecided {
+				courses[len(courses)-1].EventTime = followUp.DecideEventTime()
+			}
 			earlierDrugs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlierDrugs, drugs))))
 		}
 	}
