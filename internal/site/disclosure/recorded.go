@@ -7,8 +7,8 @@ import (
 
 // RecordsRegimens is false if the version has no packet for any profile at regimen level.
 func (v *Version) RecordsRegimens() bool {
-	patientCount := v.stored.Table.RecordedPatientCounts[profile.DimensionTherapyLevel]
-	return v.HasNamedDimensions() && patientCount >= v.stored.Policy.Floor
+	return v.HasNamedDimensions() &&
+		v.stored.Table.RecordedPatientCounts[profile.DimensionTherapyLevel] >= v.stored.Policy.Floor
 }
 
 // RecordsEndpoint is false if the version abstains with evidence.ReasonEndpointNotRecorded for the endpoint
