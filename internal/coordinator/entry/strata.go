@@ -37,6 +37,8 @@ func (q *Query) Plan(sites *roster.Roster, estimator *coverage.Estimator) {
 			demand = stateDemand(stratum.Profile)
 		}
 		demand.OmitsSections = true
+		// A life table is a column of the release of alive_12m, so both endpoints then cost one charge.
+		demand.NeedsLifeTable = stratum.Profile.Endpoint == profile.EndpointNoNextTreatment
 		q.Demands[index] = demand
 	}
 }

@@ -130,7 +130,8 @@ func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 	for _, missing := range answer.Missing {
 		for _, stratum := range answer.listStrata() {
 			key := stratum.Profile.Key()
-			isHolder := !truth.isEstimated[missing.Site] && !slices.Contains(truth.getVersions(truth.profiles[key], missing.Site), nil)
+			versions := truth.getVersions(truth.getProfileTruth(stratum.Profile, len(answer.Strata) > 0), missing.Site)
+			isHolder := !truth.isEstimated[missing.Site] && !slices.Contains(versions, nil)
 			if !missing.MayHoldCases && isHolder && stratum.Role != roleOtherEndpoint {
 				violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, key)
 			}
@@ -174,11 +175,11 @@ func checkPacket(id string, matched profile.Profile, packet *Packet, hasSections
 	if truth == nil || truth.isEstimated[packet.Site] {
 		return
 	}
-	expected := truth.profiles[matched.Key()]
+	expected := truth.getProfileTruth(matched, packet.getLifeTable() != nil)
 	candidates := truth.listCandidates(expected, packet.Site, packet.EvidenceVersion)
 	if !slices.ContainsFunc(candidates, packet.hasCounts) {
 		violations.Addf(PromiseCountedOnce, id, "the packet of %s version %d for %s has counts %v, but the case files give %v",
-			packet.Site, packet.EvidenceVersion, matched.Key(), packet.Counts, candidates)
+			packet.Site, packet.EvidenceVersion, matched.Key(), []any{packet.Counts, packet.getLifeTable()}, candidates)
 	} else if err := truth.checkSections(expected, packet, candidates); err != nil && hasSections {
 		violations.Addf(PromiseCountedOnce, id, "the packet of %s for %s has %v", packet.Site, matched.Key(), err)
 	}

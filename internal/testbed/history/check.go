@@ -151,7 +151,7 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 		if err != nil {
 			return nil, err
 		}
-		if err := c.computeTruths(ctx, append(profiles, strataProfiles...)); err != nil {
+		if err := c.computeTruths(ctx, profiles, strataProfiles); err != nil {
 			return nil, err
 		}
 		result.HasCaseFiles, result.OmittedShare = true, c.estimate.getOmittedShare()

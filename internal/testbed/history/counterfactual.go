@@ -41,7 +41,7 @@ func (t *Truth) computeAnswerWithReplies(packets *answer.Packets, downSites []st
 	inputs := packets.Inputs.CloneSites()
 	hasLine := make([]bool, len(inputs.Sites))
 	for _, stratum := range inputs.ListStrata() {
-		expected := t.profiles[stratum.Profile.Key()]
+		expected := t.getProfileTruth(stratum.Profile, inputs.IsConsultation())
 		for index := range stratum.Sites {
 			site := &stratum.Sites[index]
 			versions := t.getVersions(expected, site.Name)

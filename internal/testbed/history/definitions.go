@@ -25,13 +25,13 @@ func (c *checker) selectDefinition(ctx context.Context, id string) (*checker, er
 }
 
 // computeTruths sets the truth of c, and adds the checker of options.NextDefinition.
-func (c *checker) computeTruths(ctx context.Context, profiles []profile.Profile) (err error) {
+func (c *checker) computeTruths(ctx context.Context, profiles, strata []profile.Profile) (err error) {
 	if c.options.NextDefinition != nil {
 		c.next = new(*c)
 		c.options.NextDefinition = nil
 	}
 	for current := c; current != nil; current = current.next {
-		if current.estimate, err = computeTruth(ctx, &current.options, profiles); err != nil {
+		if current.estimate, err = computeTruth(ctx, &current.options, profiles, strata...); err != nil {
 			return fmt.Errorf("count the case files: %w", err)
 		}
 		if !c.options.IsOtherRelease {

@@ -102,11 +102,13 @@ type Packet struct {
 	EvidenceVersion uint64 `json:"evidence_version"`
 	ReleaseID       string `json:"release_id"`
 	Counts
-	Blocks        []Block  `json:"blocks"`
-	Earlier       *Packet  `json:"earlier"`
-	Partners      [][3]int `json:"partners"`
-	Excluded      []int    `json:"excluded"`
-	MostlyAltered []int    `json:"mostly_altered"`
+	// Details is in the packets of a consultation.
+	Details       [][]int32 `json:"details"`
+	Blocks        []Block   `json:"blocks"`
+	Earlier       *Packet   `json:"earlier"`
+	Partners      [][3]int  `json:"partners"`
+	Excluded      []int     `json:"excluded"`
+	MostlyAltered []int     `json:"mostly_altered"`
 }
 
 // Block is the part of a packet that has one cancer type.

@@ -70,7 +70,7 @@ func (c *checker) readStrataProfiles(ctx context.Context, operationsByID map[str
 func (t *Truth) sumOverFindings(answer *Answer, countPatients func(*profileTruth) int) (patientCount int) {
 	for _, stratum := range answer.listStrata() {
 		if stratum.Role == roleOwn || stratum.Role == roleAdjacentLine || stratum.Role == roleAnyLine && patientCount == 0 {
-			patientCount += countPatients(t.profiles[stratum.Profile.Key()])
+			patientCount += countPatients(t.getProfileTruth(stratum.Profile, len(answer.Strata) > 0))
 		}
 	}
 	return patientCount
@@ -111,11 +111,12 @@ func checkStrata(answer *Answer, document *PacketsDocument, truth *Truth, violat
 			}
 			checkPacket(id, stratum.Profile, &packet, true, truth, violations)
 		}
-		checkWithheldPackets(id, stratum.Profile, stratum.Withheld, truth, violations)
+		checkWithheldPackets(id, stratum.Profile, true, stratum.Withheld, truth, violations)
 		for index := 0; truth != nil && index < len(document.Sites); index++ {
 			site := document.Sites[index].Site
 			isSkipped := states[site] != "" || stratum.Role == roleAnyLine && hasLine[site]
-			if count := truth.countFewestPatients(truth.profiles[stratum.Profile.Key()], site); count > 0 && !isSkipped {
+			count := truth.countFewestPatients(truth.getProfileTruth(stratum.Profile, true), site)
+			if count > 0 && !isSkipped {
 				violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s with %d patients", site, stratum.Profile.Key(), count)
 			}
 		}

@@ -37,6 +37,8 @@ type Truth struct {
 type profileTruth struct {
 	profile profile.Profile
 	packets []*expectedPacket // nil where the site abstains
+	// asStratum is nil unless a consultation asks for the profile, and so for its life table where a site has one.
+	asStratum *profileTruth
 }
 
 // expectedPacket is what one evidence version releases for one profile. A replay of an
@@ -54,8 +56,10 @@ type expectedPacket struct {
 	encoded []byte
 }
 
-// computeTruth counts profiles, which must be canonical, in every case file.
-func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile.Profile) (*Truth, error) {
+// computeTruth counts profiles, and the strata of consultations, in every case file. All must be canonical.
+func computeTruth(
+	ctx context.Context, options *CheckOptions, profiles []profile.Profile, strata ...profile.Profile,
+) (*Truth, error) {
 	truth := &Truth{siteIndexes: map[string][2]int{}, records: map[string]*recordSet{}, profiles: map[string]*profileTruth{}}
 	sourcesBySite, servedCount := map[string][]versionSource{}, 0
 	for site := range options.CaseFiles {
@@ -69,7 +73,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	truth.isEstimated, truth.guardErrors = options.EstimatedSites, make([]error, servedCount)
 	truth.abstentionReasons, truth.mayLackSections = make([][profile.EndpointCount]string, servedCount), options.MayLackSections
 	truth.recordedDimensions = make([]oracle.RecordedDimensions, servedCount)
-	profiles = slices.Clip(profiles)
+	profiles = slices.Concat(profiles, strata)
 	for _, query := range profiles {
 		if earlier, exists := getEarlierProfile(query); exists {
 			profiles = append(profiles, earlier)
@@ -77,7 +81,13 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	}
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
-			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
+			truth.profiles[key] = &profileTruth{profile: query, packets: make([]*expectedPacket, servedCount)}
+		}
+	}
+	for _, query := range strata {
+		expected := truth.profiles[query.Key()]
+		if query.Endpoint == profile.EndpointNoNextTreatment && expected.asStratum == nil {
+			expected.asStratum = &profileTruth{profile: query, packets: make([]*expectedPacket, servedCount)}
 		}
 	}
 	hasNamedDimension := slices.ContainsFunc(profiles, func(query profile.Profile) bool {
@@ -114,6 +124,9 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 				} else if version != nil {
 					for _, expected := range truth.profiles {
 						counter.addExclusions(expected.profile, counter.membership.ListOmitted(expected.profile))
+						if expected.asStratum != nil {
+							_, _ = counter.countLifeTable(expected.profile) // It adds the exclusions.
+						}
 					}
 				}
 			}
@@ -214,6 +227,13 @@ func (t *Truth) countProfiles(counter *versionCounter, versionIndex int) {
 			releasedCount += int64(packet.current.PatientCount)
 		}
 		expected.packets[versionIndex], t.guardErrors[versionIndex] = packet, cmp.Or(t.guardErrors[versionIndex], err)
+	}
+	for _, expected := range t.profiles {
+		if expected.asStratum != nil {
+			packet, err := counter.countLifeTable(expected.profile)
+			expected.asStratum.packets[versionIndex] = cmp.Or(packet, expected.packets[versionIndex])
+			t.guardErrors[versionIndex] = cmp.Or(t.guardErrors[versionIndex], err)
+		}
 	}
 	t.matchedCount.Add(matchedCount)
 	t.omittedCount.Add(matchedCount - releasedCount)

@@ -87,14 +87,16 @@ func checkWithheldBounds(answer *Answer, document *PacketsDocument, truth *Truth
 			violations.Addf(PromiseCoverage, id, "site %s withheld, and is not listed as abstained", withheld.Site)
 		}
 	}
-	checkWithheldPackets(id, answer.Profile, document.Withheld, truth, violations)
+	checkWithheldPackets(id, answer.Profile, false, document.Withheld, truth, violations)
 	if len(document.Withheld) > 0 {
 		checkWithheldShare(id, sumWithheldBounds(document.Withheld), sumPatients(document.Packets), violations)
 	}
 }
 
 // checkWithheldPackets compares the bounds for matched with their limit, and with truth unless that is nil.
-func checkWithheldPackets(id string, matched profile.Profile, packets []WithheldPacket, truth *Truth, violations *Violations) {
+func checkWithheldPackets(
+	id string, matched profile.Profile, isStratum bool, packets []WithheldPacket, truth *Truth, violations *Violations,
+) {
 	for _, withheld := range packets {
 		if withheld.Bound > maxWithheldPatientCount {
 			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, which is too large", withheld.Site, withheld.Bound)
@@ -105,7 +107,8 @@ func checkWithheldPackets(id string, matched profile.Profile, packets []Withheld
 		isBounded := func(packet *expectedPacket) bool {
 			return packet != nil && int(packet.current.PatientCount) <= withheld.Bound
 		}
-		if !slices.ContainsFunc(truth.getVersions(truth.profiles[matched.Key()], withheld.Site), isBounded) {
+		versions := truth.getVersions(truth.getProfileTruth(matched, isStratum), withheld.Site)
+		if !slices.ContainsFunc(versions, isBounded) {
 			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, but no case file gives such a packet", withheld.Site, withheld.Bound)
 		}
 	}

@@ -52,6 +52,7 @@ type course struct {
 	statedLine int
 	// The days are NaN if they are unknown.
 	startDay, nextTreatmentDay float64
+	followUp                   followUp
 	isAdjuvant                 bool
 	ecog                       string
 	alterations                []profile.Biomarker
@@ -76,6 +77,8 @@ func (c *Cases) parseCourse(fields []string) (*course, error) {
 	return &course{
 		treatment: c.parseTreatment(fields[therapyColumn], fields[regimenColumn]), cancerTypes: cancerType.criteria, statedLine: line,
 		startDay: parseDay(startColumn), nextTreatmentDay: parseDay(nextTreatmentColumn),
+		followUp: newFollowUp(
+			parseDay(startColumn), parseDay(nextTreatmentColumn), parseDay(deathColumn), parseDay(lastContactColumn)),
 		isAdjuvant: fields[settingColumn] == "adjuvant", ecog: ecog,
 	}, err
 }

@@ -30,6 +30,8 @@ type Counts struct {
 	Responders, NonResponders []int32
 	// Partners holds sorted triples: a therapy, a partner, and the number of the therapy's courses with that partner.
 	Partners [][3]int
+	// LifeTable is set only by CountLifeTable.
+	LifeTable []LifeTableRow
 }
 
 // Equal reports whether the patients and outcomes are the same.
@@ -38,7 +40,8 @@ func (c *Counts) Equal(other Counts) bool {
 }
 
 func (c *Counts) String() string {
-	return fmt.Sprintf("{%d patients, responders %v, non-responders %v}", c.PatientCount, c.Responders, c.NonResponders)
+	return fmt.Sprintf("{%d patients, responders %v, non-responders %v, life table %v}",
+		c.PatientCount, c.Responders, c.NonResponders, c.LifeTable)
 }
 
 // criterion is one condition of a profile. Exactly one field is set.

@@ -35,11 +35,11 @@ d,COAD,III,3,platinum,SD,EGFR:Q787Q
 		omitted  []string
 		expected Counts
 	}{
-		"lowest line, then file order": {profile.Profile{Biomarkers: egfr}, nil, Counts{2, []int32{1, 1}, []int32{0, 0}, nil}},
-		"ancestor and target genes":    {profile.Profile{CancerType: "NSCLC"}, nil, Counts{2, []int32{1, 0}, []int32{0, 1}, nil}},
-		"unknown stage meets nothing":  {profile.Profile{CancerType: "NSCLC", Stage: "IV"}, nil, Counts{1, []int32{1, 0}, []int32{0, 0}, nil}},
-		"line":                         {profile.Profile{Biomarkers: egfr, Line: 1}, nil, Counts{1, []int32{0, 1}, []int32{0, 0}, nil}},
-		"omitted patient":              {profile.Profile{Biomarkers: egfr}, []string{"b"}, Counts{1, []int32{1, 0}, []int32{0, 0}, nil}},
+		"lowest line, then file order": {profile.Profile{Biomarkers: egfr}, nil, Counts{2, []int32{1, 1}, []int32{0, 0}, nil, nil}},
+		"ancestor and target genes":    {profile.Profile{CancerType: "NSCLC"}, nil, Counts{2, []int32{1, 0}, []int32{0, 1}, nil, nil}},
+		"unknown stage meets nothing":  {profile.Profile{CancerType: "NSCLC", Stage: "IV"}, nil, Counts{1, []int32{1, 0}, []int32{0, 0}, nil, nil}},
+		"line":                         {profile.Profile{Biomarkers: egfr, Line: 1}, nil, Counts{1, []int32{0, 1}, []int32{0, 0}, nil, nil}},
+		"omitted patient":              {profile.Profile{Biomarkers: egfr}, []string{"b"}, Counts{1, []int32{1, 0}, []int32{0, 0}, nil, nil}},
 		"no match":                     {profile.Profile{CancerType: "PAAD"}, nil, Counts{}},
 	} {
 		if actual := cases.Count(test.query, test.omitted); !actual.Equal(test.expected) {
@@ -62,9 +62,9 @@ f,LUAD,,1,,gemcitabine,CR,0,,,900,
 		t.Fatal(err)
 	}
 	for endpoint, expected := range map[profile.Endpoint]Counts{
-		profile.EndpointResponse:        {2, []int32{1, 1}, []int32{0, 1}, nil},
-		profile.EndpointNoNextTreatment: {3, []int32{1, 1}, []int32{1, 1}, nil},
-		profile.EndpointAlive:           {2, []int32{1, 1}, []int32{1, 0}, nil},
+		profile.EndpointResponse:        {2, []int32{1, 1}, []int32{0, 1}, nil, nil},
+		profile.EndpointNoNextTreatment: {3, []int32{1, 1}, []int32{1, 1}, nil, nil},
+		profile.EndpointAlive:           {2, []int32{1, 1}, []int32{1, 0}, nil, nil},
 	} {
 		if actual := cases.Count(profile.Profile{CancerType: "LUAD", Endpoint: endpoint}, nil); !actual.Equal(expected) {
 			t.Errorf("%s: counts are %+v, expected %+v", endpoint, actual, expected)
