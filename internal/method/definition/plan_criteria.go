@@ -68,7 +68,9 @@ func (d *Definition) chooseStandards(p profile.Profile, byRole ratingsByRole) []
 	assessments := eligibility.AssessTherapies(d.applyCriteria(p, alone), d.ListAssessedRows(p))
 	isTargeted := func(a eligibility.Assessment) bool { return a.Standing == eligibility.StandingTargeted }
 	for _, second := range candidates {
-		isUnmet := func(a eligibility.Assessment) bool { return a.RequiredFor == second.finding.String() && !isTargeted(a) }
+		isUnmet := func(a eligibility.Assessment) bool {
+			return a.RequiredFor == second.finding.String() && !isTargeted(a)
+		}
 		if slices.ContainsFunc(assessments, isUnmet) ||
 			!slices.ContainsFunc(assessments, isTargeted) && second.finding.Gene != first.finding.Gene {
 			return []findingRating{first, second}
@@ -98,7 +100,8 @@ func (d *Definition) groupFindings(p profile.Profile) (byRole ratingsByRole) {
 	ratings := make([]findingRating, 0, len(stated))
 	for _, b := range stated {
 		usual := eligibility.GetUsualEquivalent(b)
-		isRestated := usual != b && slices.Contains(stated, usual) || b.Gene == "PR" && slices.Contains(stated, erPositive)
+		isRestated := usual != b && slices.Contains(stated, usual) ||
+			b.Gene == "PR" && slices.Contains(stated, erPositive)
 		if !isRestated && !b.IsDeferred() {
 			ratings = append(ratings, d.loadRating(p, b))
 		}
@@ -151,7 +154,8 @@ func (d *Definition) computeRating(p profile.Profile, b profile.Biomarker) findi
 	rater := d.withRowsOf(p)
 	relevance := rater.rateFinding(cancerType, b)
 	rating := findingRating{
-		finding: b, criterion: findMatchedClass(b), role: roleOther, rank: rater.rankInCancerType(cancerType, b, relevance),
+		finding: b, criterion: findMatchedClass(b), role: roleOther,
+		rank:        rater.rankInCancerType(cancerType, b, relevance),
 		isSelecting: relevance.IsSelecting && !eligibility.IsUnnamedChange(b),
 	}
 	group, isInGroup := eligibility.FindVariantGroup(cancerType, b, d.Therapies)

@@ -33,7 +33,8 @@ const trialDrugName = "investigational drug"
 
 // trialDrugPattern matches an item of a list that is such a therapy, and has the separators around it as its groups.
 var trialDrugPattern = lazyregexp.New(`(?i)(^|[+/,;&]|\s(?:and|plus|with|then)\s)\s*(?:an? )?` +
-	`(?:(?:investigational|experimental)(?: (?:drug|agent|therapy))?|(?:study|trial) (?:drug|medication)|clinical trial)` +
+	`(?:(?:investigational|experimental)(?: (?:drug|agent|therapy))?|` +
+	`(?:study|trial) (?:drug|medication)|clinical trial)` +
 	`\s*($|[+/,;&]|\s(?:and|plus|with|then)\s)`)
 
 func removeTrialDrugs(text string) string {
@@ -44,7 +45,8 @@ func removeTrialDrugs(text string) string {
 }
 
 // trimSeparatorsPattern matches the separators at both ends of a list.
-var trimSeparatorsPattern = lazyregexp.New(`(?i)^(?:[+/,;&\s]|(?:and|plus|with|then)\s)+|(?:[+/,;&\s]|\s(?:and|plus|with|then)\s)+$`)
+var trimSeparatorsPattern = lazyregexp.New(`(?i)^(?:[+/,;&\s]|(?:and|plus|with|then)\s)+|` +
+	`(?:[+/,;&\s]|\s(?:and|plus|with|then)\s)+$`)
 
 // maxSeparatorCount bounds the time for one phase.
 const maxSeparatorCount = 16
@@ -278,7 +280,8 @@ var openTaxanePattern = lazyregexp.New(`(?i)\b(?:THP|(?:dd)?(?:AC|F?EC)\W?T(?:HP
 // only assumes for an acronym. Beside a named taxane, the class then stands for that drug.
 func resolveDrugs(text string) (drugs []drug.Drug) {
 	for _, mention := range drug.ResolveRegimen(text, nil) {
-		isAssumed := len(mention.Drugs) > 1 && slices.ContainsFunc(mention.Drugs, isTaxane) && assumesTaxane(text, mention)
+		isAssumed := len(mention.Drugs) > 1 && slices.ContainsFunc(mention.Drugs, isTaxane) &&
+			assumesTaxane(text, mention)
 		for _, given := range mention.Drugs {
 			if isAssumed && isTaxane(given) {
 				given = drug.Drug{Name: given.Class, Class: given.Class}

@@ -108,5 +108,6 @@ func TestUnnamedTrialDrugIsAPriorTherapy(t *testing.T) {
 	}
 	_, err := d.NormalizeProfile(newReport("IDC", "", 0, "investigational + xyzzy"), nil)
 	require.ErrorContains(t, err, "xyzzy")
-	require.Equal(t, d.ProposeAfter(profile.Profile{CancerType: "IDC"}, []string{"letrozole", "eribulin + study drug"}), "eribulin")
+	history := []string{"letrozole", "eribulin + study drug"}
+	require.Equal(t, d.ProposeAfter(profile.Profile{CancerType: "IDC"}, history), "eribulin")
 }

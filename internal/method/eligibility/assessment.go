@@ -70,7 +70,8 @@ type Assessment struct {
 	// ObjectionPartners is 0 unless Objection concerns only the courses with certain partners. It then
 	// has the bit 1<<index of each of them. The therapy's own bit stands for any other drug.
 	ObjectionPartners uint64
-	// IsAvoidable reports that UnconfirmedFinding rests on an adjuvant course alone, so that a therapy that is about as good may be suggested instead.
+	// IsAvoidable reports that UnconfirmedFinding rests on an adjuvant course alone,
+	// so that a therapy that is about as good may be suggested instead.
 	IsAvoidable bool
 	// NeedsMatch reports that the therapy is allowed only because the counted patients share a finding or the
 	// performance status, so that the results of other patients must not be borrowed for it.
@@ -147,8 +148,9 @@ func assessOwnDrugs(subject *patient, therapies []Therapy) ([]Assessment, [][]ev
 	return assessments, evaluations
 }
 
-// compareDoubtfulFailures gives an objection or a condition to each therapy that has failed under only one reading of the prior therapies.
-// If it were unranked, a worse therapy could be suggested under the other reading. A backbone stays failed, so that it blocks no partner.
+// compareDoubtfulFailures gives an objection or a condition to each therapy that has failed under only one reading
+// of the prior therapies. If it were unranked, a worse therapy could be suggested under the other reading.
+// A backbone stays failed, so that it blocks no partner.
 func compareDoubtfulFailures(assessments []Assessment, evaluations [][]evaluation, p *patient) {
 	lenient := p.excuseDoubtfulFailures()
 	if lenient == nil {

@@ -59,7 +59,7 @@ func (r *rule) coversRow(components []evaluation) bool {
 	return slices.ContainsFunc(components, isCovered) && r.holdsInTherapy(components[0].therapy)
 }
 
-// canHaveHad reports whether an earlier course of p, also an adjuvant one, can have had one of the drugs or classes in names.
+// canHaveHad reports whether an earlier course of p, also an adjuvant one, can have had a drug or class in names.
 func (p *patient) canHaveHad(names []string) bool {
 	return slices.ContainsFunc(p.failedDrugs, func(prior drug.Drug) bool {
 		return slices.ContainsFunc(names, func(name string) bool {

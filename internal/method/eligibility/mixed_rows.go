@@ -83,8 +83,8 @@ func (t *Therapy) cautionAboutOptionalDrugs(assessment *Assessment, p *patient) 
 		}
 		if predicted != 0 {
 			names := joinAlternatives(e.listMemberNames(predicted))
-			assessment.appendCaution(fmt.Sprintf("Its results include courses with %s, which must be omitted, because %s",
-				names, nameSubject(note, "that drug")))
+			assessment.appendCaution("Its results include courses with " + names + ", which must be omitted, because " +
+				nameSubject(note, "that drug"))
 		}
 	}
 }

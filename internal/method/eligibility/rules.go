@@ -15,7 +15,8 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// RulesVersion identifies the three rule files and their evaluation. The packets document records it beside the assessments.
+// RulesVersion identifies the three rule files and their evaluation.
+// The packets document records it beside the assessments.
 const RulesVersion = "15"
 
 // FormatRulesVersion returns RulesVersion, followed by "+" and the FilesDigest of therapies if they have one.

@@ -14,7 +14,9 @@ func ListPossibleLines(p profile.Profile) []int {
 	if p.Line != 0 {
 		return []int{p.Line}
 	}
-	subject := patient{Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), nil), findings: ListDecisiveFindings(p)}
+	subject := patient{
+		Profile: p, lineage: findBuiltinLineage(p.GetPatientCancerType(), nil), findings: ListDecisiveFindings(p),
+	}
 	subject.addDiseaseStates()
 	inFirstLine := subject
 	inFirstLine.Line = 1
@@ -52,7 +54,8 @@ func GetUsualEquivalent(b profile.Biomarker) profile.Biomarker {
 
 // IsTreatedLikeParent reports whether the rules declare that the parent of cancerType can stand in for it.
 func IsTreatedLikeParent(cancerType string) bool {
-	return slices.ContainsFunc(loadRules().ParentTypes, func(r *rule) bool { return slices.Contains(r.CancerTypes, cancerType) })
+	listsType := func(r *rule) bool { return slices.Contains(r.CancerTypes, cancerType) }
+	return slices.ContainsFunc(loadRules().ParentTypes, listsType)
 }
 
 // IsDiseaseState reports whether the canonical finding b states the course of a disease, and no property of its genes.
@@ -108,8 +111,8 @@ func markMatchedRows(assessments []Assessment, evaluations [][]evaluation, p *pa
 	}
 }
 
-// waiveLaterStandards lets a regimen for a matched first choice lead, although another standard's finding is not matched.
-// That standard follows the first choice, so its results would not change the suggestion.
+// waiveLaterStandards lets a regimen for a matched first choice lead, although another standard's finding
+// is not matched. That standard follows the first choice, so its results would not change the suggestion.
 func waiveLaterStandards(assessments []Assessment, evaluations [][]evaluation) {
 	isFirstChoice := func(index int) bool {
 		return slices.ContainsFunc(evaluations[index], func(e evaluation) bool { return e.isFirstChoice })
@@ -128,5 +131,6 @@ func waiveLaterStandards(assessments []Assessment, evaluations [][]evaluation) {
 
 // IsResistanceVariant reports whether the canonical finding b makes a tumor resistant to some drugs for its own gene.
 func IsResistanceVariant(b profile.Biomarker) bool {
-	return profile.IsSequenceChange(b) && slices.ContainsFunc(loadRules().Resistances, func(r *rule) bool { return r.namesFinding(b) })
+	namesFinding := func(r *rule) bool { return r.namesFinding(b) }
+	return profile.IsSequenceChange(b) && slices.ContainsFunc(loadRules().Resistances, namesFinding)
 }

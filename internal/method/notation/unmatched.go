@@ -278,6 +278,7 @@ func listScoreTerms(tokens []token) (terms []string) {
 	var gene, label string
 	for _, t := range tokens {
 		isShare := t.kind == numberToken && t.value == "%" && t.lower >= 1
+		isTumorScore := isShare && label != "cps" && label != "ic" || t.kind == numberToken && label == "tps"
 		switch {
 		case t.kind == geneToken:
 			gene = t.value
@@ -286,8 +287,7 @@ func listScoreTerms(tokens []token) (terms []string) {
 			label = t.value
 		case gene == "ER" && (isShare && t.upper <= 10 || t.kind == resultToken && t.value == "low"):
 			terms = append(terms, lowStainTerm)
-		case gene == "CD274" && label != "cps" && label != "ic" && t.kind == numberToken && t.lower >= 1 && t.upper < 50 &&
-			(isShare || label == "tps"):
+		case gene == "CD274" && isTumorScore && t.lower >= 1 && t.upper < 50:
 			terms = append(terms, lowTPSTerm)
 		case gene == "ERBB2" && t.kind == numberToken && t.upper == 0:
 			terms = append(terms, noHER2StainTerm)
