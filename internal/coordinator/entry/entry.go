@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -53,14 +52,14 @@ type Options struct {
 type Entry struct {
 	Options
 	metrics    *metrics
-	startedAt  time.Time
 	savedIDs   savedIDs
 	knownGenes *lru.Cache[string, struct{}]
 	// readSlots admits reads, which slow sites must not delay.
 	readSlots    chan struct{}
 	availability *availability
 
-	mutex   sync.Mutex
+	// Only the steps of executor use machine, conns and Options.Peers.
+	executor
 	machine *Machine
 	conns   map[mesh.Conn]*RelayConn
 }
@@ -69,7 +68,7 @@ type Entry struct {
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		Options: options, conns: map[mesh.Conn]*RelayConn{},
-		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount), availability: newAvailability(),
+		executor: executor{startedAt: time.Now()}, readSlots: make(chan struct{}, maxRequestCount), availability: newAvailability(),
 	}
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
 	log := rate.Sometimes{Interval: 10 * time.Second}
@@ -85,7 +84,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	})
 	e.registerWithheldMetric()
 	go transport.PollLiveness(ctx, func() {
-		e.runLocked(func(now time.Duration) {
+		e.runStep(func(now time.Duration) {
 			for conn, relay := range e.conns {
 				e.machine.SetLiveness(relay, conn.CheckLiveness(), now)
 			}
@@ -101,7 +100,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	return e
 }
 
-// pollDetector requires the mutex.
+// pollDetector runs in a step.
 func (e *Entry) pollDetector(now time.Duration) {
 	if names, shouldAsk := e.machine.Poll(e.Mirror.GetRoster(), now); shouldAsk {
 		e.Witnesses.AskWitnesses(names, func(report liveness.Report) {
@@ -110,16 +109,9 @@ func (e *Entry) pollDetector(now time.Duration) {
 	}
 }
 
-// runLocked gives step the machine, and its time, which is positive and never decreases.
-func (e *Entry) runLocked(step func(now time.Duration)) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	step(time.Since(e.startedAt) + 1)
-}
-
-// callMachine is runLocked with a result.
+// callMachine is runStep with a result.
 func callMachine[Result any](e *Entry, step func(now time.Duration) Result) (result Result) {
-	e.runLocked(func(now time.Duration) { result = step(now) })
+	e.runStep(func(now time.Duration) { result = step(now) })
 	return result
 }
 

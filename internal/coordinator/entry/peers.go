@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -8,7 +9,10 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
-// findPeer returns a peer without regions for a coordinator that has just been removed. The caller holds the mutex.
+// queuedMessageBytes is the memory that a queued message takes besides its payload.
+const queuedMessageBytes = 64
+
+// findPeer returns a peer without regions for a coordinator that has just been removed. It runs in a step.
 func (e *Entry) findPeer(name string) Peer {
 	if index := slices.IndexFunc(e.Peers, func(candidate Peer) bool { return candidate.Name == name }); index >= 0 {
 		return e.Peers[index]
@@ -23,7 +27,7 @@ func (e *Entry) listPeers() []Peer {
 
 // SetPeers replaces Peers, of which entryCount are entries.
 func (e *Entry) SetPeers(peers []Peer, entryCount int) {
-	e.runLocked(func(time.Duration) {
+	e.runStep(func(time.Duration) {
 		e.Peers = peers
 		e.machine.SetPeers(peers)
 		e.machine.SetEntryCount(entryCount)
@@ -36,12 +40,28 @@ func (e *Entry) AcceptRelay(name string, conn mesh.Conn) transport.Handler {
 		e.conns[conn] = e.machine.AddRelay(e.findPeer(name), conn)
 		return e.conns[conn]
 	})
+	// Only steps use isFailed.
+	isFailed := false
+	receive := func(kind transport.Kind, payload []byte, now time.Duration) {
+		if isFailed {
+			return
+		}
+		if err := e.machine.Receive(relay, kind, payload, now); err != nil {
+			isFailed = true
+			conn.Close(err)
+		}
+	}
 	return transport.Handler{
+		// The connection's reader does not wait for the machine, because a query has a response of every relay.
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			return callMachine(e, func(now time.Duration) error { return e.machine.Receive(relay, kind, payload, now) })
+			if !e.tryStep(func(now time.Duration) { receive(kind, payload, now) }) {
+				copied := bytes.Clone(payload)
+				e.enqueueStep(func(now time.Duration) { receive(kind, copied, now) }, len(copied)+queuedMessageBytes)
+			}
+			return nil
 		},
 		OnClose: func(error) {
-			e.runLocked(func(now time.Duration) {
+			e.runStep(func(now time.Duration) {
 				delete(e.conns, conn)
 				e.machine.RemoveRelay(relay, now)
 			})

@@ -13,7 +13,7 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 	status := client.NetworkStatus{Sites: make([]client.SiteStatus, len(current.Sites))}
 	status.Definition, status.NextDefinition = current.DefinitionState.Active.FormatHex(), current.DefinitionState.Next.FormatHex()
 	isReachable := map[string]bool{}
-	e.runLocked(func(now time.Duration) {
+	e.runStep(func(now time.Duration) {
 		for index, site := range current.Sites {
 			relays := e.machine.getSite(site.Name, now).relays
 			isTimely := slices.ContainsFunc(relays, func(relay *RelayConn) bool {

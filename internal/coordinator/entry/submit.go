@@ -101,7 +101,7 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	if q.Timeout < minTimeout {
 		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", q.Timeout.Milliseconds(), minTimeout.Milliseconds())
 	} else {
-		e.runLocked(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
+		e.runStep(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
 		startError = e.confirmRoster(ctx, q)
 	}
 	switch existing, err := write.AwaitExisting(ctx); {
@@ -134,7 +134,7 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 func (e *Entry) confirmRoster(ctx context.Context, q *Query) error {
 	current, err := e.Mirror.SyncRoster(ctx)
 	if err == nil {
-		e.runLocked(func(now time.Duration) { e.machine.ConfirmRoster(q, current, now) })
+		e.runStep(func(now time.Duration) { e.machine.ConfirmRoster(q, current, now) })
 	}
 	return err
 }

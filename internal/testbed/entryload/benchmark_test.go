@@ -147,7 +147,7 @@ func readUsage() (cpuMillis, mutexMillis float64) {
 // The waits for mutexes are those of all goroutines. Run it with GOGC=250, -cpu 2 and -benchtime 1500x.
 func BenchmarkEntry(b *testing.B) {
 	config.RaiseNetworkVersion(transport.NewestVersion)
-	for _, load := range []struct{ siteCount, regionCount, rate int }{{400, 30, 100}, {2000, 100, 20}, {2000, 100, 100}} {
+	for _, load := range []struct{ siteCount, regionCount, rate int }{{400, 30, 100}, {2000, 100, 20}, {2000, 100, 100}, {2000, 100, 500}} {
 		b.Run(fmt.Sprintf("sites=%d/rate=%d", load.siteCount, load.rate), func(b *testing.B) {
 			if b.N == 1 { // It only precedes the timed run.
 				return
