@@ -11,25 +11,26 @@ import (
 
 const (
 	// maxDirectCoordinatorCount is the size up to which every coordinator is an entry by default.
+	// With 60 coordinators, a tier halves the idle CPU but lowers the capacity; see journal/small-entry-tier.md.
 	maxDirectCoordinatorCount = 64
 	defaultEntryCount         = 10
+	// backupRankNetworkVersion is the first network version that ranks the backup regions of the store nodes.
+	// All coordinators must compute the same ranking, so it follows the network file and not the release.
+	backupRankNetworkVersion = 6
 )
 
 // RankEntries returns the enrolled coordinators in the order in which they become entries, and the number of entries.
 // It returns no names if every coordinator is an entry.
 //
-// Entries come first. The regions of the store nodes follow, because the operator has spread those over the network,
-// and then the other regions by hash, which keeps the order when some are added. A region's further coordinators come last.
+// Entries come first. The regions of the store nodes follow, because the operator has spread those over the network and
+// a save is shortest there. Their backup regions are next, which are spread as evenly, and then the other regions by
+// hash, which keeps the order when some are added. A region's further coordinators come last.
 func (n *Network) RankEntries() (names []string, entryCount int) {
 	if len(n.Entries) == 0 && !n.exceedsDirectLimit() {
 		return nil, 0
 	}
-	getDistance := func(region Region) int {
-		if slices.ContainsFunc(n.Stores, func(store StorePeer) bool { return store.Region == region.Name }) {
-			return 0
-		}
-		return 1
-	}
+	distances := n.mapStoreDistances()
+	getDistance := func(region Region) int { return cmp.Or(distances[region.Name], otherRegionDistance) }
 	regions := slices.SortedFunc(slices.Values(n.Regions), func(a, b Region) int {
 		return cmp.Or(getDistance(a)-getDistance(b), compareRegionHashes(a, b))
 	})
@@ -56,6 +57,28 @@ func (n *Network) exceedsDirectLimit() bool {
 		coordinatorCount += len(region.ListEnrolled())
 	}
 	return coordinatorCount > cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount)
+}
+
+// The distances of the regions from the store, by which they rank.
+const (
+	storeRegionDistance = iota + 1
+	backupRegionDistance
+	otherRegionDistance
+)
+
+// mapStoreDistances omits the regions at otherRegionDistance.
+func (n *Network) mapStoreDistances() map[string]int {
+	distances := map[string]int{}
+	for _, store := range n.Stores {
+		distances[store.Region] = storeRegionDistance
+	}
+	for _, region := range n.Regions {
+		isStoreRegion := distances[region.Name] == storeRegionDistance
+		if isStoreRegion && distances[region.BackupRegion] == 0 && n.NetworkVersion >= backupRankNetworkVersion {
+			distances[region.BackupRegion] = backupRegionDistance
+		}
+	}
+	return distances
 }
 
 func compareRegionHashes(a, b Region) int {

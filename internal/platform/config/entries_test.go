@@ -49,6 +49,26 @@ func TestTierStartsAtTheRegionsOfTheStore(t *testing.T) {
 	}
 }
 
+func TestEntriesAreSpreadLikeTheStoreNodesFromVersion6(t *testing.T) {
+	const regionCount, groupSize = 100, 20
+	network := newLargeNetwork(regionCount)
+	for index := range regionCount {
+		network.Regions[index].BackupRegion = network.Regions[(index+1)%regionCount].Name
+		if index%groupSize == 0 {
+			network.Stores = append(network.Stores, StorePeer{Region: network.Regions[index].Name})
+		}
+	}
+	for version, expected := range map[int]string{
+		5: "r0-c1 r20-c1 r30-c1 r40-c1 r41-c1 r50-c1 r60-c1 r69-c1 r80-c1 r89-c1",
+		6: "r0-c1 r1-c1 r20-c1 r21-c1 r40-c1 r41-c1 r60-c1 r61-c1 r80-c1 r81-c1",
+	} {
+		network.NetworkVersion = version
+		if actual := strings.Join(slices.Sorted(slices.Values(listEntries(network))), " "); actual != expected {
+			t.Errorf("the entries of version %d are %q, expected %q", version, actual, expected)
+		}
+	}
+}
+
 func TestAddedCoordinatorsChangeNoEntry(t *testing.T) {
 	for _, regionCount := range []int{30, 40} {
 		network := newLargeNetwork(regionCount)

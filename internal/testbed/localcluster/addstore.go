@@ -53,7 +53,7 @@ func AddStore(directory string, added NewStore) (configPath string, err error) {
 		return "", err
 	}
 	// The marker keeps a resume from initializing the node as a founding member.
-	err = errors.Join(p.distributeSharedKeys(directory), p.writeNodeConfig(directory, &node), os.WriteFile(getNodePath(directory, node.Name, initializedFileName), nil, 0o600))
+	err = errors.Join(p.distributeSharedKeys(directory), p.writeNodeConfig(directory, &node, nil), os.WriteFile(getNodePath(directory, node.Name, initializedFileName), nil, 0o600))
 	if err != nil {
 		return "", err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -26,7 +27,11 @@ func (c *Cluster) launch(ctx context.Context, isCreateOnly bool) error {
 	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
 	c.report("Starting %d store nodes, %d coordinators and %d sites in %s", len(stores), len(coordinators), len(sites), c.directory)
 	if !c.plan.Options.IsUnpinned {
-		assignCores(c.processes, listCores(), c.plan.listEntries())
+		network, err := config.LoadDistributedNetwork(filepath.Join(c.directory, config.NetworkFileName))
+		if err != nil {
+			return err
+		}
+		assignCores(c.processes, listCores(), listEntries(network))
 	}
 
 	// No node runs during the imports, because each new site would change every coordinator's roster.

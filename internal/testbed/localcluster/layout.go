@@ -157,10 +157,8 @@ func (n *plannedNode) issueCredentials(directory string, root *pki.Authority) er
 // entryProcsFactor multiplies CoordinatorProcs for the entries of a tier, each of which does the work of several coordinators.
 const entryProcsFactor = 2
 
-// listEntries returns the entries of the cluster's tier, or none.
-func (p *plan) listEntries() []string {
-	network := p.buildNetwork()
-	network.NetworkVersion = transport.NewestVersion
+// listEntries returns the entries of the tier of network, or none.
+func listEntries(network *config.Network) []string {
 	ranking, entryCount := network.RankEntries()
 	return ranking[:entryCount]
 }
@@ -182,7 +180,8 @@ func (p *plan) configure(directory string, networkVersion int) error {
 	if err := config.WriteFile(filepath.Join(directory, config.NetworkFileName), network); err != nil {
 		return err
 	}
-	err := p.forEachNode(func(node *plannedNode) error { return p.writeNodeConfig(directory, node) })
+	entryNames := listEntries(network)
+	err := p.forEachNode(func(node *plannedNode) error { return p.writeNodeConfig(directory, node, entryNames) })
 	if err != nil {
 		return err
 	}
@@ -229,7 +228,7 @@ func (p *plan) getListenAddress(node *plannedNode, portIndex int) string {
 	return node.getAddress(portIndex)
 }
 
-func (p *plan) writeNodeConfig(directory string, node *plannedNode) error {
+func (p *plan) writeNodeConfig(directory string, node *plannedNode, entryNames []string) error {
 	path := getNodePath(directory, node.Name, configFileName)
 	shared := config.Node{
 		Version: config.FormatVersion, Name: node.Name, Region: node.Region,
@@ -242,7 +241,7 @@ func (p *plan) writeNodeConfig(directory string, node *plannedNode) error {
 		return config.WriteFile(path, &config.Store{Node: shared, ListenAddress: p.getListenAddress(node, peerPort)})
 	case manifest.RoleCoordinator:
 		shared.MaxProcs = p.Options.CoordinatorProcs
-		if shared.MaxProcs > 0 && slices.Contains(p.listEntries(), node.Name) {
+		if slices.Contains(entryNames, node.Name) {
 			shared.MaxProcs *= entryProcsFactor
 		}
 		if p.Options.TraceReleases {
