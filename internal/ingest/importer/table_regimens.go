@@ -77,8 +77,13 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 			if row.followUp.NextTreatment.IsKnown {
 				continue
 			}
-			row.followUp.NextTreatment = timeline.FindCertainNextTreatment(regimens[index:])
-			if regimen := &regimens[index]; regimen.NextTreatment != row.followUp.NextTreatment || regimen.HasUndatedTreatment {
+			// A row that resumes a drug of an earlier regimen keeps its own start, which can follow that regimen's end.
+			current := regimens[index:]
+			for timeline.FindCertainNextTreatment(current).IsBefore(row.followUp.Start) {
+				current = current[1:]
+			}
+			row.followUp.NextTreatment = timeline.FindCertainNextTreatment(current)
+			if regimen := &current[0]; regimen.NextTreatment != row.followUp.NextTreatment || regimen.HasUndatedTreatment {
 				t.addCellNote(row.tableRow, t.dates.firstColumn+dateNextTreatment,
 					"the cell is empty, so another row that is undated, of the same line or without a new drug is no next treatment; fill the cell if it is one, or remove the column")
 			}
