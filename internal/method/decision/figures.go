@@ -77,18 +77,17 @@ func newFigures(counts *therapyCounts, variate float64) Figures {
 	rate := c.showRate(counts.computeRate(), variate)
 	f := Figures{ResponseRate: rate, PatientCount: int(c.count), IsCountOnly: c.count < minRateCourses}
 	f.SiteCount = min(counts.siteCount, f.PatientCount)
-	// The Wilson interval around the shown rate reveals no more than that rate. The offset, the rounding
-	// and the sites' noise are symmetric, so they add to each of its sides in quadrature.
+	// This is Wilson's interval, with the variance of the offset, the rounding and the sites' noise added to that of
+	// the sample. It is computed from the shown figures, so it reveals no more than they do.
 	const zSquare = intervalZ * intervalZ
-	center := (float64(rate*c.count) + zSquare/2) / (c.count + zSquare)
-	radius := float64(intervalZ*math.Sqrt(float64(c.count*rate*(1-rate))+zSquare/4)) / (c.count + zSquare)
 	addedVariance := float64(c.deviation*c.deviation) + 1/float64(12*c.stepCount*c.stepCount) +
 		float64(counts.noiseVariance)/float64(c.count*c.count)
-	widenMargin := func(margin float64) float64 {
-		return math.Sqrt(float64(margin*margin) + float64(zSquare*addedVariance))
-	}
-	f.Lower = roundToStep(clampRate(rate-widenMargin(rate-center+radius)), 100)
-	f.Upper = roundToStep(clampRate(rate+widenMargin(center+radius-rate)), 100)
+	divisor := c.count + zSquare
+	center := (float64(rate*c.count) + zSquare/2) / divisor
+	variance := float64(c.count*rate*(1-rate)) + zSquare/4 + float64(c.count*divisor*addedVariance)
+	radius := float64(intervalZ*math.Sqrt(variance)) / divisor
+	f.Lower = roundToStep(clampRate(center-radius), 100)
+	f.Upper = roundToStep(clampRate(center+radius), 100)
 	return f
 }
 

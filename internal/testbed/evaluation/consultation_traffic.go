@@ -63,8 +63,9 @@ func planConsultation(networkDefinition *definition.Definition, p profile.Profil
 	return answer.NewDecisionInputs(inputs), strata
 }
 
+// askForPart returns a site's reply for one stratum, with a life table if it has one for the endpoint.
 func askForPart(version *disclosure.Version, p profile.Profile) evidence.Reply {
-	return askVersion(version, p)
+	return version.ComputeLifeTableReply(p, &disclosure.Scratch{})
 }
 
 // consultationWorkload is the benchmark's traffic as consultations by regimen, through the real import.
