@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/method/decision"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/withholding"
@@ -38,7 +39,7 @@ func (q *Query) Plan(sites *roster.Roster, estimator *coverage.Estimator) {
 		}
 		demand.OmitsSections = true
 		// A life table is a column of the release of alive_12m, so both endpoints then cost one charge.
-		demand.NeedsLifeTable = stratum.Profile.Endpoint == profile.EndpointNoNextTreatment
+		demand.NeedsLifeTable = decision.UsesLifeTables(stratum.Profile)
 		q.Demands[index] = demand
 	}
 }

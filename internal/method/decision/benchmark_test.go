@@ -17,6 +17,7 @@ func drawPacket(courseCount, therapyCount int, random *rand.Rand) evidence.Packe
 		Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
 	}
 	binary.BigEndian.PutUint64(packet.ReleaseID[:], random.Uint64())
+	binary.BigEndian.PutUint64(packet.ReleaseID[8:], random.Uint64())
 	therapies := rand.NewZipf(random, 1.2, 2, uint64(therapyCount-1))
 	for range courseCount {
 		therapy := therapies.Uint64()

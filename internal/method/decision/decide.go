@@ -168,7 +168,7 @@ func summarizeStrata(inputs *Inputs, t *tally, hasFigures bool) []StratumSummary
 			}
 			if site.State == evidence.Included {
 				summary.SiteCount++
-				if stratum.Endpoint == profile.EndpointNoNextTreatment && isDeciding(stratum.Role) && !hasLifeTable(&site.Packet) {
+				if inputs.usesLifeTables() && isDeciding(stratum.Role) && !hasLifeTable(&site.Packet) {
 					summary.SitesWithoutLifeTable++
 				}
 				patientCount += int64(site.Packet.PatientCount)

@@ -330,7 +330,7 @@ func TestFrozenMembers(t *testing.T) {
 			}
 		}
 	}
-	if actual, expected := hex.EncodeToString(digest.Sum(nil)[:8]), "2b7e4b1b173d7ed1"; actual != expected {
+	if actual, expected := hex.EncodeToString(digest.Sum(nil)[:8]), "1a098aa935dbad61"; actual != expected {
 		t.Errorf("digest %s, expected %s", actual, expected)
 	}
 }

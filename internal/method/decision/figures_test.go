@@ -80,3 +80,15 @@ func TestLifeTablesDecideAndGiveCurves(t *testing.T) {
 		}
 	}
 }
+
+func TestLifeTableAndSurvivalOfOneReleaseHaveDifferentOffsets(t *testing.T) {
+	inputs := newInputs(standingEligible)
+	setPackets(inputs, ownIndex, repeatSite(3, outcomes{{5, 5}})...)
+	survivalKey := ListObserved(inputs)[0][0].OffsetKey
+	for _, packet := range evidence.ListPackets(inputs.Strata[ownIndex].Sites) {
+		packet.LifeTable = []evidence.LifeTableRow{{AtRisk: [3]int32{10, 5, 5}, Events: [3]int32{5}}}
+	}
+	if ListObserved(inputs)[0][0].OffsetKey == survivalKey {
+		t.Error("both have the same offset key")
+	}
+}

@@ -61,7 +61,7 @@ func newPool(inputs *Inputs, usesBorrowed bool) *pool {
 		p.strata = append(p.strata, stratum)
 	}
 	builder := tableBuilder{
-		isMixed: p.isMixed, isEventSuccess: inputs.isEventSuccess(), usesLifeTables: inputs.usesLifeTables() && !p.isMixed,
+		isMixed: p.isMixed, isEventSuccess: inputs.isEventSuccess(), usesLifeTables: inputs.usesLifeTables(),
 	}
 	for siteIndex := range inputs.Strata[0].Sites {
 		p.addSite(inputs, &builder, siteIndex)

@@ -53,9 +53,14 @@ func (b *tableBuilder) build(packet, subtrahend *evidence.Packet, therapies ther
 	return &b.table
 }
 
-// usesLifeTables reports whether the life tables describe the deciding endpoint.
+// UsesLifeTables reports whether a consultation asks for life tables in a stratum with the profile p.
+func UsesLifeTables(p profile.Profile) bool {
+	return (&Inputs{Endpoint: p.Endpoint, HasStage: p.Stage != "", HasCancerType: p.CancerType != ""}).usesLifeTables()
+}
+
+// usesLifeTables is false without a stage or a cancer type, because a life table has no comparisons within those.
 func (inputs *Inputs) usesLifeTables() bool {
-	return inputs.Endpoint == profile.EndpointNoNextTreatment
+	return inputs.Endpoint == profile.EndpointNoNextTreatment && inputs.HasStage && inputs.HasCancerType
 }
 
 func hasLifeTable(packet *evidence.Packet) bool { return len(packet.LifeTable) > 0 }

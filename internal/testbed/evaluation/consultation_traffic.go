@@ -63,9 +63,12 @@ func planConsultation(networkDefinition *definition.Definition, p profile.Profil
 	return answer.NewDecisionInputs(inputs), strata
 }
 
-// askForPart returns a site's reply for one stratum, with a life table if it has one for the endpoint.
+// askForPart returns a site's reply for one stratum.
 func askForPart(version *disclosure.Version, p profile.Profile) evidence.Reply {
-	return version.ComputeLifeTableReply(p, &disclosure.Scratch{})
+	if decision.UsesLifeTables(p) {
+		return version.ComputeLifeTableReply(p, &disclosure.Scratch{})
+	}
+	return askVersion(version, p)
 }
 
 // consultationWorkload is the benchmark's traffic as consultations by regimen, through the real import.

@@ -323,6 +323,7 @@ func (r *survivalRegime) buildInputs(courses []survivalCourse, siteCount, therap
 			}
 			if packet, isReleased := countSurvival(siteCourses, stratum, therapyCount, hasTable); isReleased {
 				binary.BigEndian.PutUint64(packet.ReleaseID[:], random.Uint64())
+				copy(packet.ReleaseID[8:], packet.ReleaseID[:8])
 				addCountNoise(&packet, r.noiseVariance, random)
 				*reply = evidence.Reply{State: evidence.Included, Packet: packet}
 				hasPacket = true
