@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tolvera.example/oncopool/internal/method/decision"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -37,7 +38,7 @@ type Truth struct {
 type profileTruth struct {
 	profile profile.Profile
 	packets []*expectedPacket // nil where the site abstains
-	// asStratum is nil unless a consultation asks for the profile, and so for its life table where a site has one.
+	// asStratum is nil unless a consultation asks for the life table of the profile.
 	asStratum *profileTruth
 }
 
@@ -86,7 +87,7 @@ func computeTruth(
 	}
 	for _, query := range strata {
 		expected := truth.profiles[query.Key()]
-		if query.Endpoint == profile.EndpointNoNextTreatment && expected.asStratum == nil {
+		if decision.UsesLifeTables(query) && expected.asStratum == nil {
 			expected.asStratum = &profileTruth{profile: query, packets: make([]*expectedPacket, servedCount)}
 		}
 	}
