@@ -48,5 +48,9 @@ whose landmark follows that bound. The same step serves a group of recent starts
 
 ## Simulation
 
-`TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause` exports 1,000 patients with known deaths in seven ways and four formats. With calendar dates, all six incomplete
-exports are withheld with their cause, and the four that a declaration describes then come within 3 points of the true rates. With offsets, each is withheld or within 10 points.
+`TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause` exports 1,000 patients with known deaths in seven ways. With calendar dates, all six incomplete
+exports are withheld with their cause, and the four that a declaration describes then come within 3 points of the true `alive_12m`. With offsets, each is withheld or within 10 points.
+
+The life table is less exact. With `"visits"` or `"follow-up"`, and about 45% of the patients lost within a year, it ended 4 to 5 points too low for one of the two therapies.
+Two things can cause that, and were not measured apart: a death counts up to 90 days after the last contact, and a course needs 91 days and an outcome of `alive_12m` to be at risk at all.
+Giving survivors the same 90 days would remove the first. It was not built, because a patient who left at once for treatment elsewhere would then be a success.

@@ -1,9 +1,6 @@
 package importer
 
 import (
-	"maps"
-	"slices"
-
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -50,14 +47,10 @@ func (l *followUpLog) add(course *cohort.Course, recorded, survival, treatment *
 	if !recorded.Start.IsKnown {
 		return noIndex
 	}
-	l.startDays.add(recorded.Start)
 	cellIndex := l.findCell(course)
 	deaths := &l.cells[cellIndex].deaths
 	if recorded.Death.IsKnown {
-		l.deathDays.add(recorded.Death)
 		deaths.totalCount++
-	} else {
-		l.contactDays.add(timeline.SelectLater(recorded.Start, recorded.LastContact))
 	}
 	if recorded.HasLateDeath() {
 		deaths.lateCount++
@@ -93,28 +86,43 @@ func (l *followUpLog) setCourseIndex(index int32, courseIndex int) {
 	}
 }
 
-// dayCounts is a histogram of days.
-type dayCounts map[int32]int
+// dayCounts is a histogram of calendar days, which are plausible and so follow 1970.
+type dayCounts []int32
 
 func (c *dayCounts) add(date timeline.Date) {
-	if *c == nil {
-		*c = dayCounts{}
+	if missingCount := int(date.First) + 1 - len(*c); missingCount > 0 {
+		*c = append(*c, make(dayCounts, missingCount)...)
 	}
 	(*c)[date.First]++
 }
 
-// findLastDay returns the last day without the latest 2% of the counts, which can be mistyped. It is unknown if c is empty.
+// findLastDay returns the last day without the latest 2% of the counts, which can be mistyped.
+// It is unknown if c is empty.
 func (c dayCounts) findLastDay() timeline.Date {
-	remainingCount := 0
+	var remainingCount int32
 	for _, count := range c {
 		remainingCount += count
 	}
 	remainingCount -= remainingCount / 50
-	for _, day := range slices.Sorted(maps.Keys(c)) {
-		remainingCount -= c[day]
+	for day, count := range c {
+		remainingCount -= count
 		if remainingCount <= 0 {
-			return timeline.NewDay(day)
+			return timeline.NewDay(int32(day))
 		}
 	}
 	return timeline.Date{}
+}
+
+// addDays adds the calendar dates of recorded to the histograms.
+func (l *followUpLog) addDays(recorded *timeline.FollowUp) {
+	isCalendarDate := func(date timeline.Date) bool { return date.IsKnown && date.First > 0 }
+	if !isCalendarDate(recorded.Start) {
+		return
+	}
+	l.startDays.add(recorded.Start)
+	if isCalendarDate(recorded.Death) {
+		l.deathDays.add(recorded.Death)
+	} else {
+		l.contactDays.add(timeline.SelectLater(recorded.Start, recorded.LastContact))
+	}
 }

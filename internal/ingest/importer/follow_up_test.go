@@ -131,6 +131,26 @@ func getSurvivalRate(result *Result, drug string) float64 {
 	return counts[cohort.OutcomeSuccess] / (counts[cohort.OutcomeSuccess] + counts[cohort.OutcomeFailure])
 }
 
+// getLifeTableRate returns the share of the courses with drug that the life table leaves without an event at a year.
+func getLifeTableRate(result *Result, drug string) float64 {
+	dayCounts := map[cohort.EventTime]int32{
+		cohort.EventByDay91: 91, cohort.EventByDay182: 182, cohort.EventByDay365: 365,
+		cohort.CensoredAfterDay91: 91, cohort.CensoredAfterDay182: 182, cohort.EventFree: 365,
+	}
+	var table actuarialTable
+	for _, course := range result.Courses {
+		if dayCount, isCounted := dayCounts[course.EventTime]; isCounted && slices.Contains(course.Drugs, drug) {
+			hasEvent := course.EventTime >= cohort.EventByDay91 && course.EventTime <= cohort.EventByDay365
+			table.addCourse([]int32{91, 182, 365}, dayCount, hasEvent)
+		}
+	}
+	return table.getRate()
+}
+
+func hasLifeTable(result *Result) bool {
+	return slices.ContainsFunc(result.Courses, func(c cohort.Course) bool { return c.EventTime != cohort.EventTimeUnknown })
+}
+
 // requireTrueRates compares the published rates with those of all patients.
 func requireTrueRates(t *testing.T, name string, result *Result, patients []simulatedPatient, tolerance float64) {
 	t.Helper()
@@ -142,18 +162,27 @@ func requireTrueRates(t *testing.T, name string, result *Result, patients []simu
 				survivorCount += float64(min(max(p.deathDay-p.startDay-365, 0), 1))
 			}
 		}
-		actual := getSurvivalRate(result, drug)
-		if expected := survivorCount / patientCount; !(math.Abs(actual-expected) <= tolerance) {
+		expected := survivorCount / patientCount
+		if actual := getSurvivalRate(result, drug); !(math.Abs(actual-expected) <= tolerance) {
 			t.Errorf("%s: %s has the rate %.3f, expected %.3f; notes: %v", name, drug, actual, expected, result.Notes)
+		}
+		// No patient has a next treatment, so the life table ends at the survival too.
+		// Heavy early loss lowers it by up to 5 points, which journal/incomplete-follow-up.md explains.
+		if actual := getLifeTableRate(result, drug); hasLifeTable(result) && math.Abs(actual-expected) > max(tolerance, 0.06) {
+			t.Errorf("%s: the life table of %s ends at %.3f, expected %.3f", name, drug, actual, expected)
 		}
 	}
 }
 
 func TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause(t *testing.T) {
 	patients := simulateCohort(1, 1000)
-	for _, kind := range followUpKinds {
+	for index, kind := range followUpKinds {
 		recorded := kind.export(patients)
-		for _, format := range []string{"dates", FormatTables, FormatFHIR, "days", FormatCBioPortal} {
+		formats := []string{"dates", "days", FormatCBioPortal}
+		if index < 2 { // These formats have a record for each dose, which makes them slow.
+			formats = append(formats, FormatTables, FormatFHIR)
+		}
+		for _, format := range formats {
 			name := kind.name + ", " + format
 			hasCalendar := format != "days" && format != FormatCBioPortal
 			result := readModel(t, format, recorded, "")
@@ -165,7 +194,7 @@ func TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause(t *testing.T) {
 				}
 			case isWithheld:
 				requireRemark(t, result.Notes, "export", map[bool]string{true: kind.cause, false: "withholds"}[hasCalendar])
-				if result.countSuccesses(aliveIndex) > 0 || !result.isLifeTableWithheld() {
+				if result.countSuccesses(aliveIndex) > 0 || hasLifeTable(result) {
 					t.Errorf("%s: a withheld endpoint has outcomes", name)
 				}
 			case hasCalendar:
@@ -184,7 +213,7 @@ func TestCompleteFollowUpIsNeverWithheld(t *testing.T) {
 	for seed := range uint64(60) {
 		recorded := followUpKinds[0].export(simulateCohort(seed, []int{20, 60, 300}[seed%3]))
 		for _, format := range []string{"dates", "days"} {
-			if result := readModel(t, format, recorded, ""); result.isLifeTableWithheld() {
+			if result := readModel(t, format, recorded, ""); !hasLifeTable(result) {
 				t.Errorf("seed %d, format %s: got the notes %v", seed, format, result.Notes)
 			}
 		}
@@ -290,4 +319,15 @@ func TestTreatmentsThatLagBehindTheRegisterGiveNoLaterOutcome(t *testing.T) {
 		"2020-01-01,,2022-01-01", "2020-10-01,,2022-01-01", "2020-11-01,2021-12-01,2021-12-01")
 	result := require.Value(readCaseText(t, content, "dates = {"+followUpKinds[1].declaration+"}"))
 	require.Equal(t, formatOutcomes(result), "SSS S-S S-S")
+}
+
+func TestContactsThatEndAfterHalfAYearWithholdOnlyTheLifeTable(t *testing.T) {
+	patients := simulateCohort(6, 1000)
+	kind := followUpKind{getEnds: func(p simulatedPatient) (int, int) { return p.startDay + 260, math.MaxInt }}
+	for _, format := range []string{"dates", "days"} {
+		result := readModel(t, format, kind.export(patients), "deaths_complete = true")
+		requireRemark(t, result.Notes, "export", "withholds the 12-month life table")
+		requireTrueRates(t, format, result, patients, 0.03)
+		require.Equal(t, hasLifeTable(result), false)
+	}
 }

@@ -43,6 +43,9 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 			r.afterCutoffCount++
 		}
 	}
+	if r.hasCalendar() {
+		r.followUps.addDays(&followUp)
+	}
 	survival, treatment := r.getAscertainment().Apply(followUp)
 	index = r.followUps.add(course, &followUp, &survival, &treatment)
 	if !r.isEndpointUnrecorded[aliveIndex] {

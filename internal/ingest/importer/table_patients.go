@@ -26,6 +26,7 @@ func (t *courseTable) addCourses() error {
 	t.dropAmbiguousCodes()
 	firstIndexes, nextIndexes := t.linkPatientRows()
 	if t.columns.hasDate(dateStart) {
+		t.result.followUps.entries = make([]followUpEntry, 0, len(firstIndexes)*3/2)
 		t.dates.checkYearPosition(t.rows, t.terms.Dates.GetLatestDay(t.result.today))
 		var deaths []*dateCell
 		for _, index := range firstIndexes {

@@ -197,6 +197,10 @@ func (r *Reader) appendEvent(events []event, fields []string, rowNumber int) ([]
 	}
 	for index, date := range []*timeline.Date{&added.first, &added.last, &added.end, &added.supplyEnd} {
 		text := fields[columnFirstDate+index]
+		if index > 0 && text == fields[columnFirstDate] { // Most rows repeat one date.
+			*date = added.first
+			continue
+		}
 		*date = timeline.ParseISODay(text)
 		if !date.IsKnown && text != "" && !remoteDatePattern.MatchString(text) {
 			return nil, fmt.Errorf("%.64q is not a date such as 2021-03-24; import the output of the query unchanged", text)
