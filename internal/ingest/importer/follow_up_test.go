@@ -298,6 +298,8 @@ func TestVitalStatus(t *testing.T) {
 		{withoutDeath, "0,0,dead", "", "S--", "the death has no date"},
 		{"end_day," + withoutDeath, "300,0,300,dead 200,0,300,dead", "dates.contacts = 'treatments'", "SS- SSF", "has no date"},
 		{withDeath, "0,,300,dead 0,,300, 0,320,300,dead 0,,400,dead", "", "SS- SSS SSF SSS", "the death has no date"},
+		{withDeath, "0,320,300,0 0,,300,1 0,,400,1", "", "SSF SS- SSS", "the status is unknown"},
+		{withDeath, "0,320,300,0 0,,300,1", "headings.'Vital status' = 'ignore'", "SSF SSS", ""},
 		{withDeath, "0,320,300,alive 0,320,300,", "", "SS- SSF", "is alive but has a date of death"},
 	} {
 		result, err := readCaseText(t, newDatedFile(test.columns, strings.Fields(test.rows)...), test.mappingText)

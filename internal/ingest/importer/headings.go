@@ -30,6 +30,16 @@ func newHeaderError(message string, missingColumns []int, unreadHeadings []strin
 	return err
 }
 
+// isIgnoredHeading reports whether [headings] ignores the heading at position, although it is that of column.
+// That holds for the columns that were review items in an earlier release, so that its mapping keeps its effect.
+func isIgnoredHeading(terms *mapping.Mapping, header []string, position, column int) bool {
+	if position == absentColumn || column < columnVitalStatus || column >= firstDayColumn {
+		return false
+	}
+	value, _ := terms.LookupEntry(mapping.Headings, mapping.NewTerm(header[position]))
+	return value == mapping.Ignore
+}
+
 // listUnreadHeadings returns the names in header that l does not read, and that [columns] does not replace.
 func (l *layout) listUnreadHeadings(header []string, terms *mapping.Mapping) (headings []string) {
 	isReplaced := map[string]bool{}

@@ -59,6 +59,9 @@ func newLayout(header []string, row int, terms *mapping.Mapping) *layout {
 	l := &layout{headerRow: row, foldedHeader: foldHeader(header)}
 	for column := range columnCount {
 		position, err := findColumn(l.foldedHeader, listNumberedNames(terms, column, 1)...)
+		if isIgnoredHeading(terms, header, position, column) {
+			position = absentColumn
+		}
 		l.positions[column], l.ambiguityErr = position, errors.Join(l.ambiguityErr, err)
 		if position != absentColumn {
 			l.columns[column] = true
@@ -95,9 +98,10 @@ func (l *layout) findFurtherDrugs(terms *mapping.Mapping) {
 	for number := 2; number <= maxDrugCount && strings.Contains(terms.Columns["regimen"], numberPlaceholder); number++ {
 		var positions [columnCount]int
 		for column := range positions {
-			var err error
-			positions[column], err = findColumn(l.foldedHeader, listNumberedNames(terms, column, number)...)
-			if err != nil && positions[column] != l.positions[column] {
+			positions[column] = l.positions[column]
+			if strings.Contains(terms.Columns[mapping.ColumnNames[column]], numberPlaceholder) {
+				var err error
+				positions[column], err = findColumn(l.foldedHeader, listNumberedNames(terms, column, number)...)
 				l.ambiguityErr = errors.Join(l.ambiguityErr, err)
 			}
 		}

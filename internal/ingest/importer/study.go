@@ -156,6 +156,9 @@ func (s *study) newClinicalHandler(table *studyTable, isTimeline bool, handleRow
 		if clinical.positions[column], err = findColumn(table.foldedHeader, names...); err != nil {
 			return nil, err
 		}
+		if isIgnoredHeading(s.terms, table.header, clinical.positions[column], column) {
+			clinical.positions[column] = absentColumn
+		}
 	}
 	if _, err := table.findColumns(1, listColumnNames(s.terms, columnPatientID)); err != nil {
 		return nil, err

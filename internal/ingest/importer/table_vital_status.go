@@ -1,7 +1,10 @@
 package importer
 
 import (
+	"errors"
+
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
@@ -11,8 +14,15 @@ func (t *courseTable) parseVitalStatus(row *tableRow, text string) {
 	}
 	var err error
 	row.vitalStatus, err = t.resolveVitalStatus(text)
-	if row.dates != nil {
-		t.addCellError(row, columnVitalStatus, err)
+	item, isUnresolved := errors.AsType[*review.Item](err)
+	switch {
+	case !isUnresolved || row.dates == nil:
+	case t.columns.hasDate(dateDeath): // The dates decide most outcomes, so the item counts toward no limit.
+		optional := *item
+		optional.IsRequired = false
+		t.result.Review.Add(&optional, t.getLocation(int(row.number)), "")
+	default:
+		t.addCellError(row, columnVitalStatus, item)
 	}
 }
 
