@@ -96,7 +96,8 @@ func TestEachWarningHasOnePositionAndTheCaveatsAreShort(t *testing.T) {
 	answer.Warnings = []client.Warning{
 		{Code: "life_tables_missing", Message: "Some sites sent no life table."},
 		{Code: "caution", Therapy: "alpha", Message: "alpha: It can harm the heart. It can harm the liver."},
-		{Code: "resistance_variant", Therapy: "gamma", Message: "The finding resists gamma."},
+		{Code: "resistance_variant", Therapy: "beta", Message: "The finding resists beta."},
+		{Code: "prerequisite_not_met", Therapy: "gamma", Message: "The tumor lacks what gamma needs."},
 		{Code: "finding_needed", Therapy: "delta", Gene: "ALK or ROS1", Message: "Enter the result for ALK or ROS1."},
 		{Code: "finding_needed", Therapy: "epsilon", Gene: "ALK", Message: "Enter the result for ALK."},
 		{Code: "a_later_code", Message: "A later release warns."},

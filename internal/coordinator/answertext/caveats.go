@@ -15,6 +15,7 @@ const MaxCaveatWordCount = 40
 
 const (
 	unlistedStandardCode = "unlisted_standard"
+	resistanceCode       = "resistance_variant"
 	findingNeededCode    = client.WarningFindingNeeded
 )
 
@@ -23,6 +24,7 @@ var caveatCodes = []string{
 	"ambiguous_code", unlistedStandardCode, client.WarningTherapyNeedsPatients, "target_gene_in_context",
 	"few_with_finding", findingNeededCode, "no_targeted_therapy", client.WarningSingleSiteTherapy,
 	"borrowed_stratum_omitted", client.WarningEndpointNotRecorded, client.WarningDimensionNotRecorded, "unbounded_site",
+	resistanceCode,
 }
 
 // detailCodes lists the warnings that repeat what the columns or the matched profile show.
@@ -44,7 +46,7 @@ func (v *AnswerView) distributeWarnings(answer *client.Answer) {
 		switch {
 		case slices.Contains(detailCodes, warning.Code), isStatedInHeadline(warning, answer):
 			v.Warnings = append(v.Warnings, warning.Message)
-		case isAboutTherapy && slices.Contains(answer.Options, warning.Therapy):
+		case (isAboutTherapy || warning.Code == resistanceCode) && slices.Contains(answer.Options, warning.Therapy):
 			row := rowsByName[warning.Therapy]
 			row.Note = appendNewSentences(row.Note, warning.Message, row.Therapy)
 		case isAboutTherapy:

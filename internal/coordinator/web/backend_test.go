@@ -44,6 +44,10 @@ type scenario struct {
 	responders             []int32
 	isLastTherapyAtOneSite bool
 	namePrefix             string
+	// hasStrata gives a consultation an answer of method 6. Otherwise it is a series of queries, as before network version 6.
+	hasStrata bool
+	// countCourses is nil, or returns the successes and the courses of a therapy at each site, in place of responders.
+	countCourses func(role profile.Role, therapy string) (successCount, courseCount int32)
 }
 
 // newScenario returns sites at which egfr_inhibitor leads clearly.
@@ -128,6 +132,9 @@ func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.
 			QueryID: query.ID, Hospital: query.Principal.Hospital, Requester: query.Principal.Requester(), CreatedAt: time.Now(), Profile: query.Profile,
 			Therapies: therapies, Sites: b.scenario.listSites(query, len(therapies)),
 			IsSingleStratum: vocabulary.BuiltinVocabulary().IsSingleStratum(query.Profile), RequestDigest: query.RequestDigest, MethodVersion: answer.MethodVersion,
+		}
+		if query.IsConsultation && b.scenario.hasStrata {
+			b.scenario.addStrata(inputs, query)
 		}
 		record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
 		if err := backendtest.SaveIndexNames(ctx, b.store, query, record); err != nil {

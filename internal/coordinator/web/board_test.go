@@ -415,7 +415,7 @@ func TestLeadingSetIsASetInEveryOutput(t *testing.T) {
 	headline := first + " and " + second + " are suggested as a set"
 	b.waitForText(".board-results", headline, "likely to be the best", first+": ", "; "+second+": ", "Not matched", "brain metastases")
 	b.waitForText(".pack", headline, "Not matched", "brain metastases")
-	pattern := regexp.MustCompile(fmt.Sprintf(`%s.*\|%s: .*; %s: .*\|brain metastases;[^|]* prior therapy: Anti-PD-1\|follow-up pending$`, headline, first, second))
+	pattern := regexp.MustCompile(fmt.Sprintf(`%s.*\|%s: .*; %s: .*\|brain metastases;[^|]* prior therapy: Anti-PD-1\|follow-up pending\|$`, headline, first, second))
 	if row := strings.Join(b.exportList()[1], "|"); !pattern.MatchString(row) {
 		t.Errorf("the exported row is %q, expected a match of %s", row, pattern)
 	}

@@ -1,11 +1,13 @@
 // The view of one patient's consultation, on screen and in print. A result is {answer, view, cancer_type_name, relaxed, endpoints}.
+// From method 6 on, a consultation is one result, whose view has a brief. An earlier one can also have a broader result.
 
 import { renderCoverage } from "./coverage.js";
 import { createButton, createTitle, html } from "./dom.js";
 import { renderEndpoints } from "./endpoints.js";
 import { getLiveOrigin } from "./failover.js";
 import { renderFollowUpLinks } from "./follow-up.js";
-import { createNameFormatter, formatBiomarker, formatInternalNames, formatTherapy, formatTime, listCriteria } from "./format.js";
+import { createNameFormatter, formatBiomarker, formatCount, formatInternalNames, formatTherapy, formatTime, listCriteria } from "./format.js";
+import { renderCurves, renderOtherEndpoints, renderTherapyTable } from "./options.js";
 import { renderForestPlot } from "./plot.js";
 
 export function getAnswerHash(queryId) {
@@ -17,6 +19,7 @@ export function getPermanentLink(queryId) {
 }
 
 export function getVerdictClass({ answer, view }) {
+  if (view.brief) return view.brief.verdict === "tentative" ? "suggestion tentative" : view.brief.verdict;
   if (answer.status === "suggestion") return answer.tentative ? "suggestion tentative" : "suggestion";
   return view.unranked.length > 0 ? "undecided" : "escalation";
 }
@@ -62,6 +65,19 @@ function renderToolbar(link) {
   return html.div({ class: "actions screen-only" }, status, createButton("Copy link", copyLink), createButton("Print", () => print()));
 }
 
+function renderHeader(answer, id, link) {
+  return html.header(
+    html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`),
+    id === "answer" && renderToolbar(link));
+}
+
+function renderFooter(answer, id, link) {
+  return html.footer({ class: "hint" },
+    html.p("Query id ", html.code(answer.query_id)),
+    html.p("Permanent link ", html.a({ id: id === "answer" && "permanent-link", href: link }, link)),
+    html.p("Packets SHA-256 ", html.code(answer.packets_sha256)));
+}
+
 /** parts.incomplete precedes the verdict, parts.notice follows it, and parts.closing the figures. origin is the exact query of a broader answer that is shown alone. */
 export function renderAnswer(result, { id, origin, linkedId = result.answer.query_id, hasCoverage = true, ...parts }) {
   const { answer, view, relaxed, endpoints } = result;
@@ -70,17 +86,77 @@ export function renderAnswer(result, { id, origin, linkedId = result.answer.quer
   return html.article({ id, class: relaxed ? "card answer broader" : "card answer" },
     relaxed && html.p({ class: "notice relaxed" }, html.strong("Closest evidence, not this patient's exact profile: "), `${formatInternalNames(relaxed)}. `,
       origin && html.a({ class: "screen-only", href: getAnswerHash(origin.query_id) }, "Open the exact answer.")),
-    html.header(html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`), id === "answer" && renderToolbar(link)),
+    renderHeader(answer, id, link),
     createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")), renderNotMatched(answer),
     parts.incomplete, renderVerdict(result, formatNames), parts.notice,
     view.warnings.length > 0 && html.ul({ class: "notice caveats", "aria-label": "Warnings" }, view.warnings.map((warning) => html.li(formatNames(warning)))),
     hasFigures(view) ? renderForestPlot(view, formatNames) : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
     renderOtherLevel(result), endpoints && renderEndpoints(endpoints, formatNames, getAnswerHash),
     parts.closing, hasCoverage && renderCoverage(answer, view),
-    html.footer({ class: "hint" },
-      html.p("Query id ", html.code(answer.query_id)),
-      html.p("Permanent link ", html.a({ id: id === "answer" && "permanent-link", href: link }, link)),
-      html.p("Packets SHA-256 ", html.code(answer.packets_sha256))));
+    renderFooter(answer, id, link));
+}
+
+/** Returns the reasons, the caveats and the next step of a view with a brief. */
+function renderCaveats({ brief, caveats, reasons }, formatNames) {
+  const renderList = (texts, attributes = {}) => texts.length > 0 && html.ul(attributes, texts.map((text) => html.li(formatNames(text))));
+  const further = brief.further_caveats;
+  // The headline has every other reason.
+  const budgetReasons = reasons.filter(({ code }) => code === "budget_exhausted").map(({ text }) => text);
+  return [
+    renderList([...budgetReasons, ...caveats], { class: "key-caveats" }),
+    further.length > 0 && [
+      html.details({ class: "screen-only" }, html.summary(formatCount(further.length, "further caution")), renderList(further)),
+      renderList(further, { class: "print-only" }),
+    ],
+    brief.next_step && html.p({ class: "disclaimer" }, brief.next_step),
+  ];
+}
+
+function renderMatch({ view: { brief }, matched_cancer_type_name: cancerTypeName }) {
+  return html.div(
+    html.p({ class: "unmatched matched" }, html.span("Patients matched on: "), listCriteria(brief.matched, cancerTypeName).join(" · ")),
+    brief.not_matched && html.p({ class: "unmatched" }, html.span("Not matched, so they can differ in: "), formatInternalNames(brief.not_matched)));
+}
+
+/** Returns what is one click away. The coverage is open where it is the cause of an escalation. */
+function renderDisclosures({ answer, view }, formatNames) {
+  const { columns, other_rows: otherRows } = view.brief;
+  const notes = [...view.warnings, ...view.notes];
+  const renderDisclosure = (name, title, content, isOpen) => html.details({ class: name, open: isOpen }, html.summary(title), content);
+  return html.section({ class: "disclosures screen-only" },
+    otherRows.length > 0 && renderDisclosure("other-therapies", `Other therapies that these patients received (${otherRows.length})`,
+      renderTherapyTable(columns, otherRows, formatNames)),
+    renderDisclosure("answer-coverage", `Coverage: ${formatHeardSites(answer)}`, renderCoverage(answer, view),
+      view.can_retry && view.brief.verdict === "escalation"),
+    notes.length > 0 && renderDisclosure("method", "Method and further notes",
+      html.ul({ class: "method-notes" }, notes.map((note) => html.li(formatNames(note))))));
+}
+
+function formatHeardSites({ included, abstained, refused, missing }) {
+  const heardCount = included.length + abstained.length;
+  return `${heardCount} of ${formatCount(heardCount + refused.length + missing.length, "site")} heard`;
+}
+
+/** Returns the answer of a result whose view has a brief. An answer without an id is in a printed pack. */
+function renderBriefAnswer(result, { id, notice, closing }) {
+  const { answer, view } = result;
+  const { brief } = view;
+  const link = getPermanentLink(answer.query_id);
+  const formatNames = createNameFormatter(result);
+  const [summary, explanation] = splitHeadline(view, formatNames);
+  return html.article({ id, class: "card answer" }, renderHeader(answer, id, link),
+    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")),
+    html.section({ class: `verdict ${getVerdictClass(result)}` },
+      html.h2(summary, explanation && html.span(`${explanation}.`)), renderCaveats(view, formatNames)),
+    notice,
+    brief.rows.length > 0
+      ? html.section({ class: "option-figures" }, html.h2(view.endpoint), renderTherapyTable(brief.columns, brief.rows, formatNames),
+        html.p({ class: "hint" }, "Observed rates with 95% intervals. Patients were not randomized, so a difference is no proof of benefit."))
+      : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
+    renderCurves(brief), renderOtherEndpoints(brief), renderMatch(result), closing,
+    id && renderDisclosures(result, formatNames),
+    html.p({ class: "print-only hint" }, `${formatHeardSites(answer)}. The permanent link has the other therapies, the coverage and the method.`),
+    renderFooter(answer, id, link));
 }
 
 /** @param {{summary: {incomplete?: string}}} consultation */
@@ -99,6 +175,9 @@ export function renderConsultation(consultation, { isInPack, nextSteps, continua
   const { exact, broader, steps, notes, origin } = consultation;
   const notice = [renderFollowUpLinks(consultation, exact.answer.query_id, getAnswerHash),
     renderSteps(steps, createNameFormatter(exact, broader)), notes.length > 0 && html.div({ class: "notice" }, notes.map((note) => html.p(formatInternalNames(note))), continuation)];
+  if (exact.view.brief) {
+    return [renderBriefAnswer(exact, { id: !isInPack && "answer", notice, closing: nextSteps }), renderAudit && renderAudit(exact.answer, "")];
+  }
   return [
     renderAnswer(exact, { id: !isInPack && "answer", origin, linkedId: consultation.summary.query_id, incomplete: renderIncomplete(consultation), notice, closing: !broader && nextSteps, hasCoverage: !broader || hasFigures(exact.view) || exact.view.can_retry }),
     renderAudit && renderAudit(exact.answer, ""),

@@ -4,12 +4,38 @@
 import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
 import { renderFollowUpLinks, summarizeFollowUps } from "./follow-up.js";
-import { createNameFormatter, formatInternalNames, formatTherapy, listCriteria } from "./format.js";
+import { createNameFormatter, formatCount, formatInternalNames, formatTherapy, listCriteria } from "./format.js";
+import { formatPatientCount, isDeciding } from "./options.js";
 import { loadModule } from "./parser.js";
 
+const maxListedOptionCount = 3;
 const summaryColumns = ["profile", "prior_therapies", "endpoint", "status", "headline", "relaxed", "broader_headline", "leader", "cautions", "query_id"];
 
 export const renderNotes = (notes = []) => notes.map((note) => html.p({ class: "preview-warning" }, note));
+
+/** Returns the verdict, the first options with their rates, and the caveats of a result whose view has a brief. */
+function renderBrief(result, formatNames) {
+  const { answer, view } = result;
+  const { brief } = view;
+  const [verdict, explanation] = splitHeadline(view, formatNames);
+  const options = brief.rows.filter((row) => row.is_option);
+  const renderFigure = (cell, { title }) => (cell.rate_text
+    ? [html.strong(cell.rate_text), ` of ${formatPatientCount(cell)} ${title.toLowerCase()}. `]
+    : `Only ${formatPatientCount(cell)} ${title.toLowerCase()}. `);
+  const renderOption = ({ therapy, note, cells }) => html.li(formatTherapy(therapy), ": ",
+    brief.columns.map((column, index) => isDeciding(column) && cells[index].count_text && renderFigure(cells[index], column)),
+    note && html.span({ class: "hint" }, formatNames(note)));
+  const moreCount = options.length - maxListedOptionCount;
+  return [
+    html.p(html.a({ class: getVerdictClass(result), href: getAnswerHash(answer.query_id) }, verdict), brief.verdict !== "options" && explanation),
+    options.length > 0 && [
+      html.p({ class: "hint" }, view.endpoint),
+      html.ul({ class: "board-options" }, options.slice(0, maxListedOptionCount).map(renderOption),
+        moreCount > 0 && html.li({ class: "hint" }, formatCount(moreCount, "further option"))),
+    ],
+    renderNotes([...view.caveats, ...brief.further_caveats].map(formatNames)),
+  ];
+}
 
 function renderCells({ patient, consultation, error, isFinished }) {
   if (!consultation) {
@@ -17,17 +43,26 @@ function renderCells({ patient, consultation, error, isFinished }) {
   }
   const { exact, broader, summary } = consultation;
   const formatNames = createNameFormatter(exact, broader);
+  const earlierNotice = error && html.p({ class: "field-error" }, `This is the earlier answer. ${error.message}`);
+  const followUps = renderFollowUpLinks(consultation, summary.query_id, getAnswerHash);
+  const criteria = html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · "));
+  if (exact.view.brief) {
+    const { not_matched: notMatched } = exact.view.brief;
+    return [
+      html.td(criteria, notMatched && html.p({ class: "unmatched" }, html.span("Not matched: "), formatInternalNames(notMatched)), renderNotes(patient.notes)),
+      html.td(earlierNotice, renderBrief(exact, formatNames), followUps),
+    ];
+  }
   const renderHeadline = (result) => {
     const [verdict, explanation] = splitHeadline(result.view, formatNames);
     return [html.a({ class: getVerdictClass(result), href: getAnswerHash(summary.query_id) }, verdict), explanation];
   };
   return [
-    html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer), renderNotes(patient.notes)),
-    html.td(error && html.p({ class: "field-error" }, `This is the earlier answer. ${error.message}`),
-      renderIncomplete(consultation), html.p(renderHeadline(exact)),
+    html.td(criteria, renderNotMatched(exact.answer), renderNotes(patient.notes)),
+    html.td(earlierNotice, renderIncomplete(consultation), html.p(renderHeadline(exact)),
       broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${formatInternalNames(summary.relaxed)}: `, renderHeadline(broader)),
       summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…"),
-      renderFollowUpLinks(consultation, summary.query_id, getAnswerHash)),
+      followUps),
   ];
 }
 
@@ -60,11 +95,12 @@ function listSummaryCells(consultation) {
 export async function exportResults(rows, notesOfList = []) {
   const callParser = await loadModule("parser");
   downloadText(`board-${new Date().toLocaleDateString("sv")}.csv`, "text/csv", callParser("formatCSV", [
-    ["label", ...summaryColumns, "error", "link", "not_read", "not_matched", "follow_up"],
+    ["label", ...summaryColumns, "error", "link", "not_read", "not_matched", "follow_up", "options"],
     ...rows.map(({ patient, consultation, error }) => [
       patient.label, ...listSummaryCells(consultation), error?.message ?? consultation?.summary.incomplete ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
       [...patient.notes ?? [], ...notesOfList].join(" "), formatInternalNames(consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? ""),
       summarizeFollowUps(consultation?.follow_ups, consultation?.exact.answer.query_id),
+      consultation?.summary.options ? createNameFormatter(consultation.exact)(consultation.summary.options) : "",
     ]),
   ]));
 }

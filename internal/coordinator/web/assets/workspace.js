@@ -41,7 +41,7 @@ function renderIntroduction(isClinician, onReopen) {
     html.ol(
       html.li(html.strong("Describe the tumor. "), "Write findings as the report does, and check how they are interpreted."),
       html.li(html.strong("Every hospital answers from its own records, "), "with counts per therapy. No patient record leaves it."),
-      html.li(html.strong("You get a saved ranking, "), "or the reason why the evidence is insufficient.")),
+      html.li(html.strong("You get a saved answer: "), "a suggestion, the usual options with their results, or why the evidence is insufficient.")),
     html.p({ class: "hint" }, "The results are observed response rates, not proof of benefit."),
   ] : [createTitle("Audit an answer"), html.p("Read any saved answer with its per-site packets, and verify that they reproduce it.")], renderLookupForm(onReopen));
 }
