@@ -17,6 +17,7 @@ import (
 
 const (
 	maxSummaryLength   = 139 // characters; CDS Hooks requires fewer than 140
+	maxTitleLength     = 100
 	maxListedItemCount = 20
 )
 
@@ -76,24 +77,33 @@ func listBiomarkerNames(biomarkers []profile.Biomarker) []string {
 }
 
 func describeTumor(subject tumor) string {
-	description := "**Matched on** " + escapeMarkdown(subject.profile.String())
-	addList := func(label string, items []string) {
-		if len(items) > maxListedItemCount {
-			items = append(items[:maxListedItemCount:maxListedItemCount], fmt.Sprintf("and %d more", len(items)-maxListedItemCount))
-		}
-		if len(items) > 0 {
-			description += "\n\n**" + label + "** " + escapeMarkdown(strings.Join(items, ", "))
-		}
+	return "**Matched on** " + escapeMarkdown(subject.profile.String()) + formatUnreadItems(subject) +
+		formatList("Context, not matched", listBiomarkerNames(subject.profile.Context)) +
+		formatList("Details, not matched", subject.profile.Qualifiers) +
+		formatList("Prior therapies, not matched", subject.profile.PriorTherapies) + formatChartNotes(subject)
+}
+
+// formatList returns a paragraph that follows another one, or "" without items.
+func formatList(label string, items []string) string {
+	if len(items) == 0 {
+		return ""
 	}
-	addList("Not read, and can bar a therapy", subject.unreadItems)
-	addList("Context, not matched", listBiomarkerNames(subject.profile.Context))
-	addList("Details, not matched", subject.profile.Qualifiers)
-	addList("Prior therapies, not matched", subject.profile.PriorTherapies)
-	addList("Not sent, because it selects no therapy", append(listBiomarkerNames(subject.unsentBiomarkers), subject.unsentQualifiers...))
-	addList("Not counted as prior therapies", subject.omittedDrugs)
-	addList("Notes on the chart", subject.notes)
-	addList("Searches without a complete result, whose records can bar a therapy", subject.searchGaps)
-	return description
+	if len(items) > maxListedItemCount {
+		items = slices.Concat(items[:maxListedItemCount], []string{fmt.Sprintf("and %d more", len(items)-maxListedItemCount)})
+	}
+	return "\n\n**" + label + "** " + escapeMarkdown(strings.Join(items, ", "))
+}
+
+func formatUnreadItems(subject tumor) string {
+	return formatList("Not read, and can bar a therapy", subject.unreadItems)
+}
+
+// formatChartNotes returns the paragraphs on what the chart has beyond the profile.
+func formatChartNotes(subject tumor) string {
+	unsent := append(listBiomarkerNames(subject.unsentBiomarkers), subject.unsentQualifiers...)
+	return formatList("Not sent, because it selects no therapy", unsent) +
+		formatList("Not counted as prior therapies", subject.omittedDrugs) + formatList("Notes on the chart", subject.notes) +
+		formatList("Searches without a complete result, whose records can bar a therapy", subject.searchGaps)
 }
 
 func withFormLink(base card, webURL string, subject tumor) card {
@@ -155,8 +165,77 @@ func newAnswerCard(webURL string, subject tumor, result networkResult) card {
 	}
 	verdict := strings.Join(append([]string{view.Headline + "."}, view.Caveats...), " ")
 	paragraphs := []string{"**" + escapeMarkdown(verdict) + "**"}
+	title := view.Summary
+	if view.Brief == nil {
+		paragraphs = append(paragraphs, listRankingParagraphs(view, subject, result.notes)...)
+	} else {
+		paragraphs = append(paragraphs, listBriefParagraphs(view, subject)...)
+		if view.Brief.Verdict == answertext.VerdictOptions { // a client can show the summary alone
+			title = "Options without a winner: " + strings.Join(answer.Options, "; ")
+		}
+	}
+	for _, figure := range view.Coverage {
+		paragraphs = append(paragraphs, escapeMarkdown(figure.String()))
+	}
+	for _, group := range view.UnheardSites {
+		paragraphs = append(paragraphs, escapeMarkdown(group.String()))
+	}
+	link := url.Values{"query": {answer.QueryID}}
+	return newCard(formatSummary(title, answer.Profile.CancerType, view.Caveats), paragraphs...).withLink("Open the saved answer", webURL, link)
+}
+
+// formatSummary shortens a long title, so that the start of the first caveat is in every summary.
+func formatSummary(title, cancerType string, caveats []string) string {
+	if characters := []rune(title); len(characters) > maxTitleLength && len(caveats) > 0 {
+		title = string(characters[:maxTitleLength-1]) + "…"
+	}
+	return strings.Join(append([]string{fmt.Sprintf("%s (%s).", title, cancerType)}, caveats...), " ")
+}
+
+// listBriefParagraphs describes an answer with strata. The saved answer has its other therapies and its method.
+func listBriefParagraphs(view *answertext.AnswerView, subject tumor) (paragraphs []string) {
+	brief := view.Brief
+	texts := slices.Clone(brief.FurtherCaveats)
+	for _, reason := range view.Reasons {
+		texts = append(texts, reason.Text)
+	}
+	if view.CanRetry {
+		texts = append(texts, answertext.RetryAdvice)
+	}
+	if text := strings.TrimSpace(strings.Join(append(texts, brief.NextStep), " ")); text != "" {
+		paragraphs = append(paragraphs, escapeMarkdown(text))
+	}
+	paragraphs = append(paragraphs, "**Endpoint** "+escapeMarkdown(view.Endpoint))
+	if len(brief.Rows) > 0 {
+		paragraphs = append(paragraphs, formatBriefTable(brief), escapeMarkdown(answertext.ObservedNotice))
+	}
+	match := "**Matched on** " + escapeMarkdown(brief.Matched.String())
+	if brief.NotMatched != "" {
+		match += formatList("Not matched", []string{brief.NotMatched})
+	}
+	return append(paragraphs, match+formatUnreadItems(subject)+formatChartNotes(subject))
+}
+
+func formatBriefTable(brief *answertext.Brief) string {
+	headings := []string{"Therapy", "Standing"}
+	for _, column := range brief.Columns {
+		headings = append(headings, escapeMarkdown(strings.TrimSuffix(column.Title+": "+column.Description, ": ")))
+	}
+	var rows [][]string
+	for _, row := range brief.Rows {
+		cells := []string{row.Therapy, row.Standing}
+		for _, cell := range row.Cells {
+			cells = append(cells, cell.String())
+		}
+		rows = append(rows, append(cells, row.Note))
+	}
+	return formatTable(append(headings, "Note"), rows)
+}
+
+// listRankingParagraphs describes an answer of a method before 6.
+func listRankingParagraphs(view *answertext.AnswerView, subject tumor, notes []string) (paragraphs []string) {
 	addText := func(text string) { paragraphs = append(paragraphs, escapeMarkdown(text)) }
-	for _, note := range result.notes {
+	for _, note := range notes {
 		addText(note)
 	}
 	for _, reason := range view.Reasons {
@@ -167,29 +246,25 @@ func newAnswerCard(webURL string, subject tumor, result networkResult) card {
 	}
 	paragraphs = append(paragraphs, "**Endpoint** "+escapeMarkdown(view.Endpoint))
 	if view.HasFigures() {
-		paragraphs = append(paragraphs, formatTable(slices.Concat(view.Ranked, view.Unranked)))
+		var rows [][]string
+		for _, row := range slices.Concat(view.Ranked, view.Unranked) {
+			rows = append(rows, append(row.ListCells(), row.Note))
+		}
+		paragraphs = append(paragraphs, formatTable(append(answertext.ListColumnNames(), "Note"), rows))
 	}
 	paragraphs = append(paragraphs, describeTumor(subject))
 	for _, note := range view.Notes {
 		addText(note)
 	}
-	for _, figure := range view.Coverage {
-		addText(figure.String())
-	}
-	for _, group := range view.UnheardSites {
-		addText(group.String())
-	}
-	// A client can show the summary alone, so the caveats follow the headline as far as they fit.
-	summary := strings.Join(append([]string{fmt.Sprintf("%s (%s).", view.Summary, answer.Profile.CancerType)}, view.Caveats...), " ")
-	return newCard(summary, paragraphs...).withLink("Open the saved answer", webURL, url.Values{"query": {answer.QueryID}})
+	return paragraphs
 }
 
-func formatTable(rows []answertext.ViewRow) string {
-	columnNames := append(answertext.ListColumnNames(), "Note")
-	table := "| " + strings.Join(columnNames, " | ") + " |\n|" + strings.Repeat("---|", len(columnNames))
-	for _, row := range rows {
+// formatTable takes headings as Markdown, and the cells of rows as text.
+func formatTable(headings []string, rows [][]string) string {
+	table := "| " + strings.Join(headings, " | ") + " |\n|" + strings.Repeat("---|", len(headings))
+	for _, cells := range rows {
 		table += "\n|"
-		for _, cell := range append(row.ListCells(), row.Note) {
+		for _, cell := range cells {
 			table += " " + escapeMarkdown(cell) + " |"
 		}
 	}

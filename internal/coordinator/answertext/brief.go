@@ -30,6 +30,9 @@ const (
 // undecidedPrefix starts the headline of an answer with VerdictUndecided.
 const undecidedPrefix = "No therapy is suggested"
 
+// ObservedNotice accompanies the rates of a Brief wherever the answer's notes are not shown.
+const ObservedNotice = "Observed rates with 95% intervals. Patients were not randomized, so a difference is no proof of benefit."
+
 // Brief is the part of an AnswerView that only an answer with strata has.
 type Brief struct {
 	Verdict Verdict `json:"verdict" enum:"suggestion,tentative,options,undecided,escalation"`
@@ -38,7 +41,7 @@ type Brief struct {
 	Matched        client.Profile `json:"matched" doc:"What the counted patients have in common with this one."`
 	NotMatched     string         `json:"not_matched" doc:"In what they can differ. Empty if in nothing that was stated."`
 	Columns        []BriefColumn  `json:"columns"`
-	Rows           []BriefRow     `json:"rows" doc:"The options, and then the patient's standards with few patients."`
+	Rows           []BriefRow     `json:"rows" doc:"The options, or else the commonest therapies, and any standard with few patients."`
 	OtherRows      []BriefRow     `json:"other_rows"`
 	// NextStep is empty if the answer has a suggestion or usable options.
 	NextStep string `json:"next_step,omitempty"`
@@ -85,9 +88,15 @@ const (
 	lineColumnKey    = "in_line"
 )
 
+const (
+	maxCauseRowCount = 3
+	// mixedRowReason is that of the row for all regimens that have no row of their own.
+	mixedRowReason = "unlisted_regimens"
+)
+
 var standingsByReason = map[string]string{
 	"failed": "already failed", "few_patients": "seldom given", "off_target": "lacks its target",
-	"unlisted_regimens": "mixed regimens",
+	mixedRowReason: "mixed regimens",
 }
 
 // setBrief completes v, the view of an answer with strata.
@@ -111,7 +120,9 @@ func (v *AnswerView) setBrief(answer *client.Answer) {
 	v.distributeWarnings(answer)
 	for _, row := range slices.Concat(v.Ranked, v.Unranked) {
 		shown := newBriefRow(answer, row, brief.Columns)
-		if shown.IsOption || isStandardWithFewPatients(answer, row) {
+		// Without an option, the notes of the commonest therapies say why none suits the patient.
+		showsCause := len(answer.Options) == 0 && len(brief.Rows) < maxCauseRowCount && row.Reason != mixedRowReason
+		if shown.IsOption || showsCause || isStandardWithFewPatients(answer, row) {
 			brief.Rows = append(brief.Rows, shown)
 		} else {
 			brief.OtherRows = append(brief.OtherRows, shown)

@@ -132,3 +132,15 @@ func TestStandardThatTheHeadlineCallsForStandsBesideTheOptions(t *testing.T) {
 		t.Errorf("the brief is %+v, and the caveats are %q", brief, view.Caveats)
 	}
 }
+
+func TestAnswerWithoutAnOptionShowsWhyTheCommonestTherapiesDoNotSuit(t *testing.T) {
+	answer := newOptionsAnswer()
+	answer.Options = []string{}
+	answer.Headline = "No therapy is suggested: none that comparable patients commonly received suits this patient."
+	answer.Unranked[0].Reason = "objection"
+	answer.Unranked[1].Reason = "unlisted_regimens"
+	rows := NewView(answer).Brief.Rows
+	if len(rows) != 2 || rows[0].Standing != "not suitable" || rows[0].Note == "" || rows[1].Standing != "already failed" {
+		t.Errorf("the rows are %+v, expected alpha and gamma with their causes", rows)
+	}
+}

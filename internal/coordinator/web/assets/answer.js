@@ -6,7 +6,7 @@ import { createButton, createTitle, html } from "./dom.js";
 import { renderEndpoints } from "./endpoints.js";
 import { getLiveOrigin } from "./failover.js";
 import { renderFollowUpLinks } from "./follow-up.js";
-import { createNameFormatter, formatBiomarker, formatCount, formatInternalNames, formatTherapy, formatTime, listCriteria } from "./format.js";
+import { createNameFormatter, formatBiomarker, formatCount, formatFindingsIn, formatInternalNames, formatTherapy, formatTime, listCriteria } from "./format.js";
 import { renderCurves, renderOtherEndpoints, renderTherapyTable } from "./options.js";
 import { renderForestPlot } from "./plot.js";
 
@@ -65,6 +65,13 @@ function renderToolbar(link) {
   return html.div({ class: "actions screen-only" }, status, createButton("Copy link", copyLink), createButton("Print", () => print()));
 }
 
+/** Returns the criteria of the answer's profile, with each finding of its context that the strata match. */
+export function describePatient({ answer: { profile }, view, cancer_type_name: cancerTypeName }) {
+  const isMatched = ({ gene }) => view.brief?.matched.biomarkers?.some((matched) => matched.gene === gene);
+  const biomarkers = [...profile.biomarkers ?? [], ...(profile.context ?? []).filter(isMatched)];
+  return listCriteria({ ...profile, biomarkers }, cancerTypeName).join(" · ");
+}
+
 function renderHeader(answer, id, link) {
   return html.header(
     html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`),
@@ -87,7 +94,7 @@ export function renderAnswer(result, { id, origin, linkedId = result.answer.quer
     relaxed && html.p({ class: "notice relaxed" }, html.strong("Closest evidence, not this patient's exact profile: "), `${formatInternalNames(relaxed)}. `,
       origin && html.a({ class: "screen-only", href: getAnswerHash(origin.query_id) }, "Open the exact answer.")),
     renderHeader(answer, id, link),
-    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")), renderNotMatched(answer),
+    createTitle(describePatient(result)), renderNotMatched(answer),
     parts.incomplete, renderVerdict(result, formatNames), parts.notice,
     view.warnings.length > 0 && html.ul({ class: "notice caveats", "aria-label": "Warnings" }, view.warnings.map((warning) => html.li(formatNames(warning)))),
     hasFigures(view) ? renderForestPlot(view, formatNames) : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
@@ -115,7 +122,7 @@ function renderCaveats({ brief, caveats, reasons }, formatNames) {
 function renderMatch({ view: { brief }, matched_cancer_type_name: cancerTypeName }) {
   return html.div(
     html.p({ class: "unmatched matched" }, html.span("Patients matched on: "), listCriteria(brief.matched, cancerTypeName).join(" · ")),
-    brief.not_matched && html.p({ class: "unmatched" }, html.span("Not matched, so they can differ in: "), formatInternalNames(brief.not_matched)));
+    brief.not_matched && html.p({ class: "unmatched" }, html.span("Not matched, so they can differ in: "), formatFindingsIn(brief.not_matched)));
 }
 
 /** Returns what is one click away. The coverage is open where it is the cause of an escalation. */
@@ -145,7 +152,7 @@ function renderBriefAnswer(result, { id, notice, closing }) {
   const formatNames = createNameFormatter(result);
   const [summary, explanation] = splitHeadline(view, formatNames);
   return html.article({ id, class: "card answer" }, renderHeader(answer, id, link),
-    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")),
+    createTitle(describePatient(result)),
     html.section({ class: `verdict ${getVerdictClass(result)}` },
       html.h2(summary, explanation && html.span(`${explanation}.`)), renderCaveats(view, formatNames)),
     notice,

@@ -1,11 +1,11 @@
 // The results of a board list. A row is {patient, isFinished} with a consultation or an error once there is one.
 // It has both if asking again has failed.
 
-import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
+import { describePatient, getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
 import { renderFollowUpLinks, summarizeFollowUps } from "./follow-up.js";
-import { createNameFormatter, formatCount, formatInternalNames, formatTherapy, listCriteria } from "./format.js";
-import { formatPatientCount, isDeciding } from "./options.js";
+import { createNameFormatter, formatCount, formatFindingsIn, formatInternalNames, formatTherapy } from "./format.js";
+import { formatNote, formatPatientCount, isDeciding } from "./options.js";
 import { loadModule } from "./parser.js";
 
 const maxListedOptionCount = 3;
@@ -24,7 +24,7 @@ function renderBrief(result, formatNames) {
     : `Only ${formatPatientCount(cell)} ${title.toLowerCase()}. `);
   const renderOption = ({ therapy, note, cells }) => html.li(formatTherapy(therapy), ": ",
     brief.columns.map((column, index) => isDeciding(column) && cells[index].count_text && renderFigure(cells[index], column)),
-    note && html.span({ class: "hint" }, formatNames(note)));
+    note && html.span({ class: "hint" }, formatNote({ therapy, note }, formatNames)));
   const moreCount = options.length - maxListedOptionCount;
   return [
     html.p(html.a({ class: getVerdictClass(result), href: getAnswerHash(answer.query_id) }, verdict), brief.verdict !== "options" && explanation),
@@ -45,11 +45,11 @@ function renderCells({ patient, consultation, error, isFinished }) {
   const formatNames = createNameFormatter(exact, broader);
   const earlierNotice = error && html.p({ class: "field-error" }, `This is the earlier answer. ${error.message}`);
   const followUps = renderFollowUpLinks(consultation, summary.query_id, getAnswerHash);
-  const criteria = html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · "));
+  const criteria = html.p(describePatient(exact));
   if (exact.view.brief) {
     const { not_matched: notMatched } = exact.view.brief;
     return [
-      html.td(criteria, notMatched && html.p({ class: "unmatched" }, html.span("Not matched: "), formatInternalNames(notMatched)), renderNotes(patient.notes)),
+      html.td(criteria, notMatched && html.p({ class: "unmatched" }, html.span("Not matched: "), formatFindingsIn(notMatched)), renderNotes(patient.notes)),
       html.td(earlierNotice, renderBrief(exact, formatNames), followUps),
     ];
   }

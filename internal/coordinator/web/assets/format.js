@@ -33,6 +33,9 @@ export function formatInternalNames(text) {
     .replace(renamedGenePattern, (_, symbol, colon) => formatGene(symbol) + (colon ? " " : ""));
 }
 
+/** Returns formatInternalNames of text, with a space in place of the colon of each finding. */
+export const formatFindingsIn = (text) => formatInternalNames(text).replace(/(?<!:)\b([A-Z][A-Z\d-]+):(?=\w)/g, "$1 ");
+
 /** Returns text as a sentence, with each of therapyNames and each internal name written as its display name. */
 export function formatTherapiesIn(text, therapyNames) {
   return formatInternalNames(text.replace(/[\w-]+/g, (word) => (therapyNames.includes(word) ? formatTherapy(word) : word))).replace(/^./, (letter) => letter.toUpperCase());
@@ -44,7 +47,8 @@ export function createNameFormatter(...results) {
   // The name of a regimen is already for display, and can contain that of another row.
   const hasRegimens = results.some((result) => result?.answer.profile.therapy_level);
   const therapyNames = items.map((item) => item.therapy).filter((name) => !hasRegimens || name?.includes("_"));
-  return (text) => formatTherapiesIn(text, therapyNames);
+  const formatText = (text) => formatTherapiesIn(text, therapyNames);
+  return results[0]?.view.brief ? (text) => formatFindingsIn(formatText(text)) : formatText;
 }
 
 export function formatWarning({ message, therapy }) {

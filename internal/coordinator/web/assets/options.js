@@ -2,7 +2,7 @@
 // It lays out an answertext.Brief, which has no rate where a count is too small for one.
 
 import { html, svg } from "./dom.js";
-import { formatInternalNames, formatTherapy } from "./format.js";
+import { formatFindingsIn, formatTherapy } from "./format.js";
 
 const maxCurveCount = 5; // options.css has a color and a dash pattern for each
 const rateTicks = [0, 0.5, 1];
@@ -10,6 +10,11 @@ const chart = { width: 300, height: 150, left: 36, right: 12, top: 8, bottom: 20
 const formatPercent = (rate) => `${Math.round(100 * rate)}%`;
 
 export const formatPatientCount = (cell) => cell.count_text?.replace("~", "≈");
+
+/** Returns the note of row, for a position beside the therapy's name. */
+export function formatNote({ therapy, note }, formatNames) {
+  return formatNames(note.startsWith(`${therapy}: `) ? note.slice(therapy.length + 2) : note);
+}
 
 function renderInterval({ response_rate: rate, lower, upper }) {
   const position = { y1: "50%", y2: "50%" };
@@ -42,12 +47,12 @@ export function renderTherapyTable(allColumns, rows, formatNames) {
   const indexes = [...allColumns.keys()]
     .filter((index) => isDeciding(allColumns[index]) && rows.some((row) => row.cells[index].count_text));
   const renderHeading = ({ title, description }) => html.th({ scope: "col" }, title,
-    html.span({ class: "hint" }, formatInternalNames(description)));
+    html.span({ class: "hint" }, formatFindingsIn(description)));
   const renderRow = (row) => html.tbody({ class: row.is_suggested && "leading" },
     html.tr(html.th({ scope: "row" }, formatTherapy(row.therapy), " ",
       row.standing !== "option" && html.span({ class: row.is_suggested ? "tag" : "tag caution" }, row.standing)),
     indexes.map((index) => renderCell(row.cells[index], allColumns[index]))),
-    row.note && html.tr({ class: "row-note" }, html.td({ colspan: indexes.length + 1 }, formatNames(row.note))));
+    row.note && html.tr({ class: "row-note" }, html.td({ colspan: indexes.length + 1 }, formatNote(row, formatNames))));
   return html.table({ class: "therapies" },
     html.thead(html.tr(html.th({ scope: "col" }, "Therapy"), indexes.map((index) => renderHeading(allColumns[index])))),
     rows.map(renderRow));
