@@ -13,6 +13,7 @@ type Definition struct {
 	DefaultEndpoint   profile.Endpoint `json:"default_endpoint"`
 	ConsultationLevel string           `json:"consultation_level" enum:"class,regimen" doc:"With regimen, the page and board lists ask for regimens first, and propose after."`
 	Files             [][]byte         `json:"files,omitempty" doc:"The therapies, OncoTree, gene alias and regimens files in base64, or null for a built-in one."`
+	HasStrata         bool             `json:"has_strata,omitempty" doc:"Whether a consultation chooses its matched findings itself, as from network version 6 on."`
 }
 
 // GetDefinition returns the network's active definition.

@@ -15,6 +15,8 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 type definitionInput struct {
@@ -36,7 +38,9 @@ func (s *server) getDefinition(ctx context.Context, input *definitionInput) (*ou
 	active := s.GetDefinitions().Active
 	result := client.Definition{DefaultEndpoint: s.applyDefaultEndpoint(active).DefaultEndpoint}
 	result.ConsultationLevel = cmp.Or(s.network.Load().ConsultationLevel, profile.LevelRegimen)
-	result.Version = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, active.HexDigest, active.Key, result.DefaultEndpoint, result.ConsultationLevel)))
+	result.HasStrata = config.GetNetworkVersion() >= wire.PartsNetworkVersion
+	result.Version = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, active.HexDigest, active.Key, result.DefaultEndpoint, result.ConsultationLevel,
+		result.HasStrata)))
 	if result.Version != input.KnownVersion {
 		result.Files = active.Files[:]
 	}

@@ -301,6 +301,10 @@ func startNetwork(t testing.TB, replies scenario, definition *definition.Definit
 			if gate, isHeld := c.gates.Load(r.URL.Path); isHeld && r.Method != http.MethodOptions {
 				gate.(*requestGate).delayRequest(r.Context())
 			}
+			if r.URL.Path == definitionPath && !replies.hasStrata {
+				serveWithoutStrata(handler, w, r)
+				return
+			}
 			handler.ServeHTTP(w, r)
 		})
 		server.Start()

@@ -1,6 +1,10 @@
 package web
 
 import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +25,17 @@ import (
 )
 
 // These tests show answers of method 6.
+
+// serveWithoutStrata serves the definition as a network does whose version is below 6.
+func serveWithoutStrata(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	r.Header.Del("Accept-Encoding")
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, r)
+	maps.Copy(w.Header(), recorder.Header())
+	w.Header().Del("Content-Length")
+	w.WriteHeader(recorder.Code)
+	fmt.Fprint(w, strings.Replace(recorder.Body.String(), `"has_strata":true`, `"has_strata":false`, 1))
+}
 
 // addStrata makes inputs those of a consultation.
 func (s scenario) addStrata(inputs *answer.Inputs, query backend.Query) {
@@ -133,6 +148,23 @@ func TestSuggestionHasItsOptionsAndCurvesBeforeAnyDetail(t *testing.T) {
 			t.Errorf("%d requests have saved %d answers, expected one answer", count, len(c.records))
 		}
 	})
+}
+
+func TestFormAndListShowWhatTheConsultationWillMatch(t *testing.T) {
+	const findings = "EGFR L747_A755delinsSKG; TP53 R273H"
+	_, b := openStrataNetwork(t, leaderCounts, "cancer_type=LUAD"+outcomeParameter)
+	b.waitForText(".criteria", "LUAD")
+	b.fillInput("#finding", findings)
+	b.waitForText("#finding-items", "L747_A755delinsSKG Matched as exon19del", "TP53 R273H Context")
+	b.waitUntil(`!document.querySelector("#finding-items [type=checkbox]")`)
+	expected := []string{"(LUAD) · EGFR exon19del · stage IV · line 1", "Compared within: Non-Small Cell Lung Cancer"}
+	b.waitForText("#interpretation", expected...)
+	b.submitForm()
+	b.waitForText("#answer .matched", "(NSCLC) · EGFR exon19del · stage IV · line 1")
+	b.checkWidths("strata-form")
+	b.click(`nav a[href="#board"]`)
+	b.readListText("Dx,Findings,Stage,Line\nLUAD," + findings + ",IV,1")
+	b.waitForText(".board-editor", expected...)
 }
 
 func TestOptionsWithoutALeaderAreNoEscalation(t *testing.T) {

@@ -3,8 +3,7 @@
 import { renderNotes } from "./board-results.js";
 import { createButton, html, setChildren } from "./dom.js";
 import { renderGeneLookup } from "./findings.js";
-import { renderUnmatchedFields } from "./form.js";
-import { listCriteria } from "./format.js";
+import { planConsultation, renderInterpretation } from "./form.js";
 
 /**
  * @typedef {object} Patient A boardlist.Patient, with the query that was created for it.
@@ -74,7 +73,7 @@ export function createEditorRow(patient, callParser, { onEdit, onGeneFound }) {
     for (const [column, input] of Object.entries(inputs)) input.ariaInvalid = problems.some(({ field }) => field === column) ? "true" : null;
     setChildren(preview, problems.map(renderProblem),
       patient.values.findings.includes(doubtMark) && html.p({ class: "hint" }, `Replace each ${doubtMark} with the result, or remove its text.`),
-      profile && [html.p({ class: "criteria" }, listCriteria(profile, result.cancer_type_name).join(" · ")), renderUnmatchedFields(profile)],
+      profile && renderInterpretation(profile, result.cancer_type_name, planConsultation(profile, callParser)),
       renderNotes(unused.filter((note) => note !== ignoredColumnsNote)),
       patient.ignored_cells && html.p({ class: "hint ignored-cells" }, "Not read: ", patient.ignored_cells.map((cell) => `${cell.column_name}: ${cell.text}`).join(" · ")));
   }

@@ -46,8 +46,10 @@ export function createFindingsField(onChange) {
   let editedItem;
   /** @type {import("./parser.js").CallFunction} Set with the first items. */
   let callParser;
+  /** @type {{gene: string, variant?: string}[] | undefined} What a consultation with strata will match, if the form is valid. */
+  let plannedFindings;
   const field = createListField({
-    id: "finding", label: "Findings", hint: "Enter the whole report. Up to two are matched, drivers first; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
+    id: "finding", label: "Findings", hint: "Enter the whole report. The findings that select a therapy are matched; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
     listOptions: listFindingOptions, formatItem, formatDetails: (item) => item.qualifiers?.join(", "), renderControls, addText,
     onRemove: (item) => applyEdit(item, {}),
   });
@@ -75,6 +77,15 @@ export function createFindingsField(onChange) {
     onChange();
   }
 
+  /** A consultation with strata chooses its findings itself, and can match a variant by its class. @param {Item} item */
+  function renderPlannedMatch(item) {
+    if (!plannedFindings) return undefined;
+    const isSame = (first, second) => first.gene === second.gene && first.variant === second.variant;
+    if (plannedFindings.some((planned) => isSame(planned, item))) return html.span({ class: "match planned" }, "Matched");
+    const broader = plannedFindings.find((planned) => planned.gene === item.gene && !field.items.some((other) => isSame(planned, other)));
+    return broader ? html.span({ class: "match planned" }, `Matched as ${broader.variant ?? "any alteration"}`) : html.span({ class: "match" }, "Context");
+  }
+
   /** @param {Item} item */
   function renderControls(item) {
     if (item.reason === "performance status") return html.span({ class: "match" }, "Performance status");
@@ -88,6 +99,7 @@ export function createFindingsField(onChange) {
     }
     const editButton = createButton("Edit", () => setEditedItem(item), { class: "edit", "aria-label": `Edit ${formatItem(item)}` });
     if (item.problem) return editButton;
+    if (callParser("hasStrata", {})) return [renderPlannedMatch(item), editButton];
     return [html.label({ class: "match" }, html.input({
       type: "checkbox", checked: item.is_matched, "aria-label": `Match ${formatItem(item)}`,
       onchange(event) {
@@ -111,7 +123,8 @@ export function createFindingsField(onChange) {
       field.setItems([]);
     },
     /** Shows the items and errors of the current entries. @param {{entries: Entry[], items: Item[]}} view @param {import("./parser.js").CallFunction} call */
-    showView(view, call) {
+    showView(view, call, plan) {
+      plannedFindings = plan && (plan.matched.biomarkers ?? []);
       [entries, callParser] = [view.entries, call];
       editedItem = view.items.find((item) => item.id === editedItem?.id);
       field.setItems(view.items);

@@ -23,12 +23,27 @@ function restoreChoices(profile) {
   return Object.assign({}, profile, { qualifiers }, ...(profile.qualifiers ?? []).map(findChoice));
 }
 
-export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies, context_cancer_type: ownType }) {
+/** isMatchKnown is false for a patient's profile, of which a consultation with strata can match any part. */
+export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies, context_cancer_type: ownType }, isMatchKnown = true) {
   return [
     ownType && html.p({ class: "unmatched" }, html.span("The patient's own cancer type: "), ownType),
-    qualifiers && html.p({ class: "unmatched" }, html.span("Not matched: "), qualifiers.join(", ")),
-    context && html.p({ class: "unmatched" }, html.span("Context, not matched: "), context.map(formatBiomarker).join(", ")),
+    qualifiers && html.p({ class: "unmatched" }, html.span(isMatchKnown ? "Not matched: " : "Details: "), qualifiers.join(", ")),
+    context && html.p({ class: "unmatched" }, html.span(isMatchKnown ? "Context, not matched: " : "Context: "), context.map(formatBiomarker).join(", ")),
     priorTherapies && html.p({ class: "unmatched" }, html.span("Prior therapies: "), priorTherapies.map(formatTherapy).join(", ")),
+  ];
+}
+
+/** Returns the Go type form.Plan, or undefined if the network matches a canonical profile as it is. */
+export const planConsultation = (profile, callParser) => (callParser("hasStrata", {}) ? callParser("planConsultation", profile) : undefined);
+
+/** Returns what the network will match of a canonical profile, and then what it will not. */
+export function renderInterpretation(profile, cancerTypeName, plan) {
+  const { cancer_type: cancerType, context_cancer_type: ownType } = profile;
+  const shown = { ...plan?.matched ?? profile, cancer_type: cancerType, context_cancer_type: ownType };
+  return [
+    html.p({ class: "criteria" }, listCriteria(shown, cancerTypeName).join(" · ")),
+    plan && plan.matched.cancer_type !== cancerType && html.p({ class: "unmatched" }, html.span("Compared within: "), plan.cancer_type_name),
+    renderUnmatchedFields(shown),
   ];
 }
 
@@ -202,15 +217,16 @@ export function createProfileForm({ onSubmit, onEdit }) {
     const { profile, problem } = view;
     const isEmpty = !isSubmitting && !cancerType.input.value.trim() && view.items.length === 0;
     const isIncomplete = isTyping && problem?.field === "cancer_type";
+    const plan = profile && planConsultation(profile, callParser);
     if (profile) {
-      showPreview(html.p({ class: "criteria" }, listCriteria(profile, view.cancer_type_name).join(" · ")),
+      showPreview(renderInterpretation(profile, view.cancer_type_name, plan),
         html.p({ class: "unmatched" }, html.span("Outcome: "), endpointLabels[profile.endpoint ?? "response"]),
-        renderUnmatchedFields(profile), view.warnings?.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
+        view.warnings?.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
     } else {
       const hint = isEmpty ? "Enter a cancer type or a finding." : isIncomplete ? "Choose a cancer type from the list." : "Correct the marked field.";
       showPreview(html.p({ class: "hint" }, hint));
     }
-    findings.showView(view, callParser);
+    findings.showView(view, callParser, plan);
     const invalidField = problem && !isEmpty && !isIncomplete ? showProblem(problem) : findings;
     if (isSubmitting && !profile) invalidField.input.focus();
   }

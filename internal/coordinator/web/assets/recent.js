@@ -12,7 +12,7 @@ const maxPhraseWordCount = 4;
 
 function renderRow(answer) {
   return html.tr(
-    html.th({ scope: "row" }, html.a({ href: getAnswerHash(answer.query_id) }, listCriteria(answer.profile, answer.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile)),
+    html.th({ scope: "row" }, html.a({ href: getAnswerHash(answer.query_id) }, listCriteria(answer.profile, answer.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile, false)),
     html.td(answer.relaxed && html.p({ class: "notice relaxed" }, html.strong("Not this patient's exact profile: "), formatInternalNames(answer.relaxed)),
       html.p({ class: "headline" }, formatTherapiesIn(answer.headline, answer.therapies)), html.p({ class: "hint" }, answer.endpoint), renderFollowUpLinks(answer, answer.query_id, getAnswerHash)),
     html.td({ class: "hint" }, formatTime(answer.created_at)));
@@ -77,7 +77,7 @@ export function createRecentView() {
     const canLoadMore = !isLoading && lastPage.next_offset !== undefined;
     if (text && canLoadMore && !failure) return loadPage(lastPage.next_offset);
     const matches = [...rows].filter(([queryId, row]) => matchesSearch(queryId, row, text)).map(([, row]) => row.element);
-    const headings = ["Profile", "Answer, without broadening", "Saved"].map((heading) => html.th({ scope: "col" }, heading));
+    const headings = ["Profile", "Answer", "Saved"].map((heading) => html.th({ scope: "col" }, heading));
     const emptyNotice = rows.size > 0 ? html.p("No answer matches.") : html.p("You have no answers yet. ", html.a({ href: "#" }, "Ask about a patient."));
     return setChildren(content, failure?.isAbove && failure.alert,
       matches.length > 0 ? html.table({ class: "stacked" }, html.thead(html.tr(headings)), html.tbody(matches)) : !isLoading && !failure && emptyNotice,

@@ -19,6 +19,8 @@ import (
 var (
 	// catalogGenes holds the symbols that the user has looked up and the network has confirmed.
 	catalogGenes = map[string]bool{}
+	// hasStrata is that of the definition.
+	hasStrata bool
 	// parser needs setDefinition before any other call.
 	parser = &input.Parser{IsCatalogGene: func(symbol string) bool { return catalogGenes[symbol] }}
 )
@@ -28,6 +30,7 @@ type definitionRequest struct {
 	Files             definition.Files
 	DefaultEndpoint   profile.Endpoint `json:"default_endpoint"`
 	ConsultationLevel string           `json:"consultation_level"`
+	HasStrata         bool             `json:"has_strata"`
 }
 
 type completionRequest struct {
@@ -77,6 +80,7 @@ func main() {
 			parsed, err := definition.Parse(request.Files, definition.Paths{}, request.DefaultEndpoint)
 			if err == nil {
 				parser.Definition, parser.RefinesProfiles = parsed, request.ConsultationLevel == profile.LevelRegimen
+				hasStrata = request.HasStrata
 			}
 			return true, err
 		}),
@@ -91,6 +95,10 @@ func main() {
 		"normalizeChoices": bridge.NewFunction(func(stated form.Choices) (form.Choices, error) { return form.NormalizeChoices(parser, stated), nil }),
 		"editForm": bridge.NewFunction(func(request editRequest) ([]form.Entry, error) {
 			return form.ApplyEdit(parser, request.Entries, request.Edit), nil
+		}),
+		"hasStrata": bridge.NewFunction(func(struct{}) (bool, error) { return hasStrata, nil }),
+		"planConsultation": bridge.NewFunction(func(tumor profile.Profile) (*form.Plan, error) {
+			return form.NewPlan(parser.Definition, tumor), nil
 		}),
 		"describeLayout": bridge.NewFunction(describeLayout),
 		"buildList":      bridge.NewFunction(buildList),
