@@ -207,7 +207,7 @@ func listBriefParagraphs(view *answertext.AnswerView, subject tumor) (paragraphs
 	}
 	paragraphs = append(paragraphs, "**Endpoint** "+escapeMarkdown(view.Endpoint))
 	if len(brief.Rows) > 0 {
-		paragraphs = append(paragraphs, formatBriefTable(brief), escapeMarkdown(answertext.ObservedNotice))
+		paragraphs = append(paragraphs, formatBriefTable(brief), escapeMarkdown(brief.RateNotice))
 	}
 	match := "**Matched on** " + escapeMarkdown(brief.Matched.String())
 	if brief.NotMatched != "" {

@@ -30,8 +30,8 @@ const (
 // undecidedPrefix starts the headline of an answer with VerdictUndecided.
 const undecidedPrefix = "No therapy is suggested"
 
-// ObservedNotice accompanies the rates of a Brief wherever the answer's notes are not shown.
-const ObservedNotice = "Observed rates with 95% intervals. Patients were not randomized, so a difference is no proof of benefit."
+const rateNotice = "Observed rates with 95% intervals. " +
+	"Patients were not randomized, so a difference is no proof of benefit."
 
 // Brief is the part of an AnswerView that only an answer with strata has.
 type Brief struct {
@@ -43,6 +43,7 @@ type Brief struct {
 	Columns        []BriefColumn  `json:"columns"`
 	Rows           []BriefRow     `json:"rows" doc:"The options, or else the commonest therapies, and any standard with few patients."`
 	OtherRows      []BriefRow     `json:"other_rows"`
+	RateNotice     string         `json:"rate_notice" doc:"Accompanies the rows wherever the view's notes are not shown."`
 	// NextStep is empty if the answer has a suggestion or usable options.
 	NextStep string `json:"next_step,omitempty"`
 }
@@ -101,7 +102,10 @@ var standingsByReason = map[string]string{
 
 // setBrief completes v, the view of an answer with strata.
 func (v *AnswerView) setBrief(answer *client.Answer) {
-	brief := &Brief{Verdict: classifyVerdict(answer), Matched: getMatchedProfile(answer), Rows: []BriefRow{}, OtherRows: []BriefRow{}}
+	brief := &Brief{
+		Verdict: classifyVerdict(answer), Matched: getMatchedProfile(answer), RateNotice: rateNotice,
+		Rows: []BriefRow{}, OtherRows: []BriefRow{},
+	}
 	brief.NotMatched = describeNotMatched(answer.NotMatched)
 	brief.Columns = listColumns(answer, brief.Matched)
 	v.Brief = brief
@@ -202,17 +206,21 @@ func describeLineColumn(answer *client.Answer, matched client.Profile) BriefColu
 	default:
 		criteria = append(criteria, profile.DimensionLine.FormatValue(fmt.Sprint(matched.Line)))
 	}
-	findings := matched.Biomarkers
+	counted := matched
 	isBorrowed := func(stratum client.Stratum) bool { return stratum.Role == client.RoleBorrowed && stratum.Used }
 	if index := slices.IndexFunc(answer.Strata, isBorrowed); index >= 0 {
-		findings = answer.Strata[index].Profile.Biomarkers
+		counted = answer.Strata[index].Profile
 	}
+	findings := counted.Biomarkers
 	if len(findings) > 0 {
 		criteria = append(criteria, profile.JoinBiomarkers(findings, " and "))
 	}
 	isShared := func(finding profile.Biomarker) bool { return slices.Contains(findings, finding) }
 	if optional := slices.DeleteFunc(slices.Clone(matched.Biomarkers), isShared); len(optional) > 0 {
 		criteria = append(criteria, "with or without "+profile.JoinBiomarkers(optional, " and "))
+	}
+	if matched.ECOG != counted.ECOG {
+		criteria = append(criteria, "any ECOG")
 	}
 	column.Description = strings.Join(criteria, "; ")
 	return column

@@ -144,3 +144,9 @@ func TestAnswerWithoutAnOptionShowsWhyTheCommonestTherapiesDoNotSuit(t *testing.
 		t.Errorf("the rows are %+v, expected alpha and gamma with their causes", rows)
 	}
 }
+
+func TestLineColumnNamesThePerformanceStatusThatItDoesNotMatch(t *testing.T) {
+	answer := newOptionsAnswer()
+	answer.Strata[0].Profile.ECOG = "2+"
+	require.Equal(t, NewView(answer).Brief.Columns[1].Description, "line 2; with or without EGFR:L858R; any ECOG")
+}

@@ -158,7 +158,7 @@ function renderBriefAnswer(result, { id, notice, closing }) {
     notice,
     brief.rows.length > 0
       ? html.section({ class: "option-figures" }, html.h2(view.endpoint), renderTherapyTable(brief.columns, brief.rows, formatNames),
-        html.p({ class: "hint" }, "Observed rates with 95% intervals. Patients were not randomized, so a difference is no proof of benefit."))
+        html.p({ class: "hint" }, brief.rate_notice))
       : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
     renderCurves(brief), renderOtherEndpoints(brief), renderMatch(result), closing,
     id && renderDisclosures(result, formatNames),
