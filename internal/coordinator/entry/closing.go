@@ -149,9 +149,11 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) *sur
 			continue
 		}
 		received.failure = m.updateFailure(q, index, state, now)
-		reason := evidence.ReasonLate
-		if isEverySiteShed || isExpired && m.mayIsolationHide(site, now) || !m.isSiteLate(q, index, state, paths, now) {
-			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
+		report := m.collectReport(q, index, state, paths, now)
+		report.isEntryAtFault = isEverySiteShed || isExpired && m.mayIsolationHide(site, now)
+		reason := classifySite(report)
+		if reason == evidence.ReasonShed {
+			sites.shedSite = cmp.Or(sites.shedSite, site.name)
 			sites.expectsVerdict = sites.expectsVerdict || paths.isOpen || state != siteOnline
 		}
 		q.setMissing(index, reason)

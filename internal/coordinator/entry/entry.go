@@ -1,5 +1,3 @@
-// Package entry is the half of a coordinator that takes a query: it gathers every site's reply through the
-// relays, decides, and saves the answer before returning it. Machine is the logic; Entry does its I/O.
 package entry
 
 import (

@@ -51,22 +51,31 @@ func (d *detector) getObservationTime(site *siteTracker, now time.Duration) time
 	return now // The region is down.
 }
 
-// isSiteLate reports whether the site itself is the reason that q lacks its reply.
-func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
+// collectReport returns the siteReport of a site of q, except for isEntryAtFault.
+func (m *Machine) collectReport(
+	q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration,
+) siteReport {
 	site := q.routes.streams[siteIndex]
-	// A backlog that drains just before the deadline leaves no time for the requests that it held back, and one large write is a silence.
-	hadBacklog := len(site.relays) > 0 && site.getBacklogProgressTime() > q.startedAt
-	switch {
-	case now >= q.getDeadline() && (hadBacklog || site.hasBacklog(now) || len(q.listUntriedStreams(siteIndex, now)) > 0):
-		return false
-	case (q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex)) && !paths.isShed:
-		return true
-	case state >= siteFailed && len(site.relays) == 0:
-		return now < q.getDeadline() || m.getObservationTime(site, now) >= q.submittedAt+gather.MinSiteTimeout
-	case paths.hasTimedOut:
-		return m.isTimeoutConclusive(q, siteIndex, state, now)
+	report := siteReport{
+		isExpired: now >= q.getDeadline(), state: state, hasStream: len(site.relays) > 0,
+		isPending: paths.isPending, isShed: paths.isShed,
+		hasFailed: q.sites[siteIndex].failure != failureNone || q.hasObservedTimeout(siteIndex),
 	}
-	return paths.isPending && state != siteUnknown && now < q.getDeadline()
+	if paths.hasTimedOut {
+		report.timeout = timeoutInconclusive
+		if m.isTimeoutConclusive(q, siteIndex, state, now) {
+			report.timeout = timeoutConclusive
+		}
+	}
+	if report.isExpired {
+		// A backlog that drains just before the deadline leaves no time for the requests that it held back,
+		// and one large write is a silence.
+		hadBacklog := report.hasStream && site.getBacklogProgressTime() > q.startedAt
+		report.mayBeWorking = hadBacklog || site.hasBacklog(now) || len(q.listUntriedStreams(siteIndex, now)) > 0
+		report.isAbsenceObserved = state >= siteFailed &&
+			m.getObservationTime(site, now) >= q.submittedAt+gather.MinSiteTimeout
+	}
+	return report
 }
 
 // hasObservedTimeout reports whether a relay of the site's region has asked it for q, and found it unresponsive after

@@ -89,7 +89,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 			OnUnrequestedReply: func(name string) { p.logf("%s excludes an unrequested reply of %s", p.Name, name) },
 		}),
 	}
-	node.current, p.accept, p.afterWork = started, started.acceptConn, started.scheduleTick
+	node.current, p.accept, p.afterWork = started, started.acceptConn, started.finishWork
 	started.mesh = mesh.NewNode(mesh.Options{
 		Name: p.Name, GetTime: started.getTime, ServeRequest: started.serveRequest, Witnesses: started.store,
 		RunAfter: p.runAfter, AcceptEntry: started.acceptEntry,
@@ -209,6 +209,20 @@ func (c *coordinatorProcess) addStream(stream *siteStream, incarnation uint64) e
 	stream.state, stream.incarnation = state, incarnation
 	state.SetRoundTrip(stream.RoundTrip())
 	return nil
+}
+
+// maxCheckedSiteCount limits the check of the invariants after each event, whose cost grows with the sites.
+const maxCheckedSiteCount = 64
+
+// finishWork follows each event of the process.
+func (c *coordinatorProcess) finishWork() {
+	c.scheduleTick()
+	if len(c.roster.Sites) > maxCheckedSiteCount {
+		return
+	}
+	if err := c.entry.CheckInvariants(); err != nil {
+		c.reportViolation("invariants", "the entry of %s: %v", c.Name, err)
+	}
 }
 
 func (c *coordinatorProcess) scheduleTick() {
