@@ -22,15 +22,13 @@ const (
 // advanceDefinitions switches the network to a proposed definition once its sites are ready, and then retires
 // the previous one. Every entry runs it, and a compare-and-swap lets one of them take each step.
 func (s *services) advanceDefinitions(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(definitionPollInterval)
-	defer ticker.Stop()
 	var observed wire.DefinitionState
 	var dueAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(s.endpoint.AlignDelay(definitionPollInterval)):
 		}
 		state := s.mirror.GetRoster().DefinitionState
 		canAdvance, delay := !state.Previous.IsZero(), retirementDelay

@@ -33,7 +33,7 @@ func (s *services) startDiagnostics(ctx context.Context, backend backend.Backend
 	s.prober.ListStoreLinks = store.ListLinks
 	s.prober.MapSiteRoundTrips, s.prober.NewStatusReport = s.relay.MapRoundTrips, monitor.NewStatusReport
 	runtime.Metrics.MustRegister(status.CoverageCollector(monitor.GetLocalView), status.ConnectionCollector{MapRoundTrips: s.relay.MapRoundTrips, Reports: &s.siteReports})
-	go s.prober.Run(ctx)
+	go s.prober.Run(ctx, s.endpoint.AlignDelay)
 	go s.entry.Timings.Run(ctx)
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	done := make(chan struct{})
@@ -49,6 +49,7 @@ func (s *services) startDiagnostics(ctx context.Context, backend backend.Backend
 }
 
 func (b monitoredBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
+	b.monitor.Prober.RecordQuery()
 	submittedAt := time.Now()
 	record, err := b.Backend.Submit(ctx, query)
 	if err == nil && record.Inputs.CreatedAt.Unix() >= submittedAt.Unix() { // otherwise it repeats a saved query

@@ -5,14 +5,16 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
-	"tolvera.example/oncopool/internal/platform/transport"
 )
+
+const heapPollInterval = 250 * time.Millisecond
 
 // settledPollCount is the number of polls without a new site after which a starting network counts as complete.
 const settledPollCount = 8
@@ -54,7 +56,12 @@ func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 	loadRuleTables(s.mirror.GetDefinitions().Active.Definition)
 	// gcPercent is 0 unless this function has set it.
 	var siteCount, unchangedPollCount, gcPercent int
-	transport.PollLiveness(ctx, func() {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(s.endpoint.AlignDelay(heapPollInterval)):
+		}
 		if gcPercent != 0 {
 			gcPercent = updateGCPercent(gcPercent)
 		}
@@ -62,7 +69,7 @@ func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 			siteCount, unchangedPollCount = count, 0
 		}
 		if siteCount == 0 || unchangedPollCount == settledPollCount || !s.relay.HasCatalogs() {
-			return
+			continue
 		}
 		unchangedPollCount++
 		if unchangedPollCount == settledPollCount {
@@ -76,5 +83,5 @@ func (s *services) prepareHeap(ctx context.Context, configuredGCPercent int) {
 				hugepages.CompactHeap()
 			}
 		}
-	})
+	}
 }

@@ -43,6 +43,7 @@ func (s *services) acceptEntry(conn mesh.Conn) transport.Handler {
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
 		if kind == wire.KindGather {
 			holder.RecordQuery()
+			s.prober.RecordQuery()
 		}
 		return handleMessage(kind, payload)
 	}

@@ -62,8 +62,13 @@ type Prober struct {
 	stalls stallDetector
 }
 
-// Run detects the stalls of this process until ctx is done.
-func (p *Prober) Run(ctx context.Context) { p.stalls.run(ctx) }
+// Run detects the stalls of this process until ctx is done. alignDelay is transport.Endpoint.AlignDelay.
+func (p *Prober) Run(ctx context.Context, alignDelay func(time.Duration) time.Duration) {
+	p.stalls.run(ctx, alignDelay)
+}
+
+// RecordQuery makes the detection of stalls precise, because this process takes part in a query.
+func (p *Prober) RecordQuery() { p.stalls.recordQuery() }
 
 // NewReport returns this coordinator's own report.
 func (p *Prober) NewReport(request Request) Report {
