@@ -11,7 +11,7 @@ import (
 type Definition struct {
 	Version           string           `json:"version" doc:"Changes with any other member."`
 	DefaultEndpoint   profile.Endpoint `json:"default_endpoint"`
-	ConsultationLevel string           `json:"consultation_level" enum:"class,regimen" doc:"With regimen, the page and board lists ask for regimens first, and propose after."`
+	ConsultationLevel string           `json:"consultation_level" enum:"class,regimen" doc:"With regimen, the page and board lists ask for regimens."`
 	Files             [][]byte         `json:"files,omitempty" doc:"The therapies, OncoTree, gene alias and regimens files in base64, or null for a built-in one."`
 	HasStrata         bool             `json:"has_strata,omitempty" doc:"Whether a consultation chooses its matched findings itself, as from network version 6 on."`
 }

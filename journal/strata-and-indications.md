@@ -61,7 +61,7 @@ Rating a finding reads the rules of every row, so a plan took 506 µs. With the 
 | no line; `after` proposed from the prior therapies | 30 | 85 | 54 |
 | no line; lines 2 and 3 as strata | 52 | 97 | 88 |
 
-So a stated line is never replaced. The table also speaks against proposing `after` for a patient without a line, at least for sites of 1,000 patients, where its floor of 5 matters most.
+So a stated line is never replaced, and `after` is no longer proposed. A clinician can still enter it. Larger sites would lose less to its floor of 5, which is not measured.
 
 ### Castration resistance
 

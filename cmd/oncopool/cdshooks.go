@@ -35,7 +35,7 @@ func init() {
 	keySetLocation := flags.String("jwks", "", "JWK Set `file` or URL with the CDS client's public keys")
 	mappingFile := flags.String("mapping", "", "TOML `file` that translates the hospital's diagnoses and drugs")
 	endpoint := flags.String("endpoint", "", "the outcome to count: response, no_next_treatment_6m or alive_12m (default: the network's default_endpoint)")
-	therapyLevel := flags.String("therapy-level", "", "class, the default, or regimen, which also matches the latest prior therapy or ECOG, and broadens")
+	therapyLevel := flags.String("therapy-level", "", "class, the default, or regimen, which also sends the ECOG and asks a consultation")
 	markRequired(command, "issuer", "jwks")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -10,7 +10,6 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
-	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -114,10 +113,6 @@ func withFormLink(base card, webURL string, subject tumor) card {
 		if value := subject.profile.GetValue(profile.Dimension(dimension)); value != "" {
 			parameters.Set(schema.Field, value)
 		}
-	}
-	if subject.profile.After == "" && len(subject.profile.PriorTherapies) > 0 {
-		// The prior therapies are sorted by name, and the form would otherwise take the last one for the latest.
-		parameters.Set("after", input.AnyHistory)
 	}
 	if subject.profile.Endpoint != "" {
 		parameters.Set("endpoint", string(subject.profile.Endpoint))

@@ -18,7 +18,7 @@ import (
 
 func TestRegimenLevelReadsHistoryAndECOGFromTheChart(t *testing.T) {
 	for score, expected := range map[int]string{
-		1: "LUAD||||response|after=carboplatin|level=regimen [ecog 0-1]", 2: "LUAD||||response|ecog=2+|level=regimen []", 3: "LUAD||||response|ecog=2+|level=regimen [ecog 3+]",
+		1: "LUAD||||response|ecog=0-1|level=regimen []", 2: "LUAD||||response|ecog=2+|level=regimen []", 3: "LUAD||||response|ecog=2+|level=regimen [ecog 3+]",
 	} {
 		f := newFixture(t, func(options *Options) { options.TherapyLevel = profile.LevelRegimen })
 		f.getCards(outcomesPath, newCall("docetaxel", lungCancer, fhir.NewAdministration(formatDate(400), "pembrolizumab"),

@@ -141,11 +141,3 @@ func TestReviewLinkHasThePriorDrugsAndQualifiers(t *testing.T) {
 		t.Errorf("got the link %s, expected the prior therapy and the qualifier", link)
 	}
 }
-
-func TestReviewLinkProposesNoLatestTherapy(t *testing.T) {
-	call := newCall("pemetrexed", lungCancer, fhir.NewAdministration("2020-01-02", "paclitaxel"), fhir.NewAdministration("2021-01-02", "cisplatin"),
-		fhir.NewObservation("78205-2", "2020-01-01", "", "see attachment"))
-	if link := newFixture(t).getCards(outcomesPath, call)[0].Links[0].URL; !strings.Contains(link, "after=any") {
-		t.Errorf("got the link %s, expected after=any", link)
-	}
-}

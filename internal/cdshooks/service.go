@@ -42,7 +42,7 @@ type Options struct {
 	GetMapping func() *mapping.Mapping
 	// Endpoint is the outcome that the answers count. If it is empty, the coordinator applies the network's default.
 	Endpoint client.Endpoint
-	// TherapyLevel is canonical. At regimen level, the chart's latest prior regimen or its ECOG is matched too.
+	// TherapyLevel is canonical. At regimen level, the chart's ECOG is sent too.
 	TherapyLevel string
 	Client       *client.Client
 	Logger       *slog.Logger

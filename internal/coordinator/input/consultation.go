@@ -9,30 +9,21 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// AnyHistory is the stated After that prevents a proposal.
-const AnyHistory = "any"
+// anyHistory is a stated After that means none. Links and drafts of earlier releases have it.
+const anyHistory = "any"
 
-// NormalizeConsultation is Definition.NormalizeReport for a profile that will be broadened if too few patients match.
-// stated has the latest prior therapy last. Of After and ECOG, the one that is not matched becomes a qualifier.
+// NormalizeConsultation is Definition.NormalizeReport for the profile of a consultation.
+// Beside After, ECOG becomes a qualifier.
 func (p *Parser) NormalizeConsultation(stated profile.Profile) (profile.Profile, error) {
 	ecog, err := notation.NormalizeECOG(stated.ECOG)
 	if err != nil {
 		return profile.Profile{}, err
 	}
-	// A poor performance status changes the rates more than the history does.
-	needsProposal := p.RefinesProfiles && strings.TrimSpace(stated.After) == "" && ecog != profile.ECOGHigh
-	if IsPlaceholder(stated.After) || strings.EqualFold(strings.TrimSpace(stated.After), AnyHistory) {
+	if IsPlaceholder(stated.After) || strings.EqualFold(strings.TrimSpace(stated.After), anyHistory) {
 		stated.After = ""
 	}
 	if p.RefinesProfiles && stated.TherapyLevel == "" {
 		stated.TherapyLevel = profile.LevelRegimen
-	}
-	if needsProposal && len(stated.PriorTherapies) > 0 {
-		unrefined, err := p.Definition.NormalizeReport(stated, p.IsCatalogGene)
-		if err != nil {
-			return profile.Profile{}, err
-		}
-		stated.After = p.Definition.ProposeAfter(unrefined, stated.PriorTherapies)
 	}
 	if stated.After != "" && ecog != "" {
 		stated.Qualifiers = slices.Concat(stated.Qualifiers, notation.ListECOGQualifiers(stated.ECOG), []string{profile.DimensionECOG.FormatQualifier(ecog)})

@@ -8,33 +8,22 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-func TestRowGetsItsHistoryAndECOG(t *testing.T) {
+func TestRowGetsItsLineAndECOG(t *testing.T) {
 	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }, RefinesProfiles: true}
 	for row, expected := range map[Row]string{
-		{CancerType: "LUAD", PriorTherapies: "osimertinib; erlotinib"}:                   "after erlotinib",
-		{CancerType: "LUAD", PriorTherapies: "erlotinib then osimertinib; denosumab"}:    "after osimertinib",
-		{CancerType: "LUAD", PriorTherapies: "carboplatin + pemetrexed + pembrolizumab"}: "after pembrolizumab",
-		{CancerType: "LUAD", PriorTherapies: "carboplatin + pemetrexed + osimertinib"}:   "after osimertinib",
-		{CancerType: "LUAD", PriorTherapies: "platinum"}:                                 "after platinum",
-		{CancerType: "COAD", PriorTherapies: "FOLFOX; FOLFIRI + bevacizumab"}:            "after irinotecan",
-		{CancerType: "PAAD", PriorTherapies: "Abraxane + gemcitabine"}:                   "after gemcitabine",
-		{CancerType: "IDC", PriorTherapies: "letrozole + palbociclib"}:                   "after palbociclib",
-		{CancerType: "IDC", PriorTherapies: "docetaxel + pertuzumab + trastuzumab"}:      "after trastuzumab",
-		{CancerType: "PRAD", PriorTherapies: "ADT + docetaxel"}:                          "after docetaxel",
-		{CancerType: "PRAD", PriorTherapies: "leuprolide + abiraterone + prednisone"}:    "after abiraterone",
-		{CancerType: "COAD", Line: "1", PriorTherapies: "CAPOX"}:                         "line 1",
-		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "1"}:              "line 2, ECOG 0-1",
-		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "PS 3"}:           "line 2, ECOG 2+",
-		{CancerType: "COAD", Findings: "KRAS G12D; ECOG 0"}:                              "KRAS:G12D, ECOG 0-1",
-		{CancerType: "COAD", Findings: "KRAS G12D; ECOG PS 0-1"}:                         "KRAS:G12D, ECOG 0-1",
-		{CancerType: "COAD", Findings: "ECOG 2; KRAS G12D", ECOG: "n/a"}:                 "KRAS:G12D, ECOG 2+",
-		{CancerType: "COAD", Findings: "ECOG 2", ECOG: "0"}:                              "ECOG 2+ contradicts ECOG 0-1",
-		{CancerType: "COAD", ECOG: "1-2"}:                                                `ECOG "1-2" spans both groups; choose one`,
-		{CancerType: "COAD", Findings: "KRAS G12D, ECOG 1"}:                              "KRAS:G12D, ECOG 0-1",
-		{CancerType: "COAD", Findings: "PS 0, KRAS G12D"}:                                "KRAS:G12D, ECOG 0-1",
-		{CancerType: "COAD", Findings: "KRAS mutation, performance status 2+."}:          "KRAS, ECOG 2+",
-		{CancerType: "LUAD", PriorTherapies: "crizotinib, then alectinib"}:               "after alectinib",
-		{CancerType: "COAD", ECOG: "80"}:                                                 `"80" is no ECOG performance status from 0 to 4`,
+		{CancerType: "COAD", PriorTherapies: "FOLFOX", ECOG: "1"}:               "ECOG 0-1",
+		{CancerType: "COAD", Line: "1", PriorTherapies: "CAPOX"}:                "line 1",
+		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "1"}:     "line 2, ECOG 0-1",
+		{CancerType: "COAD", Line: "2", PriorTherapies: "CAPOX", ECOG: "PS 3"}:  "line 2, ECOG 2+",
+		{CancerType: "COAD", Findings: "KRAS G12D; ECOG 0"}:                     "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "KRAS G12D; ECOG PS 0-1"}:                "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "ECOG 2; KRAS G12D", ECOG: "n/a"}:        "KRAS:G12D, ECOG 2+",
+		{CancerType: "COAD", Findings: "ECOG 2", ECOG: "0"}:                     "ECOG 2+ contradicts ECOG 0-1",
+		{CancerType: "COAD", ECOG: "1-2"}:                                       `ECOG "1-2" spans both groups; choose one`,
+		{CancerType: "COAD", Findings: "KRAS G12D, ECOG 1"}:                     "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "PS 0, KRAS G12D"}:                       "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "KRAS mutation, performance status 2+."}: "KRAS, ECOG 2+",
+		{CancerType: "COAD", ECOG: "80"}:                                        `"80" is no ECOG performance status from 0 to 4`,
 	} {
 		var actual string
 		if result := parser.ParseRow(row); result.Profile != nil {
@@ -73,7 +62,7 @@ func TestRowKeepsWhatTheRulesRead(t *testing.T) {
 }
 
 // Packets match either the earlier therapy or the line. Without the line, an answer would rank the therapies of later lines.
-func TestProposedHistoryKeepsTheStatedLine(t *testing.T) {
+func TestPriorTherapyKeepsTheStatedLine(t *testing.T) {
 	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }, RefinesProfiles: true}
 	result := parser.ParseRow(Row{CancerType: "COAD", Findings: "KRAS G13D", Stage: "IV", Line: "2", PriorTherapies: "FOLFOX + bevacizumab"})
 	require.Equal(t, result.Profile.Line, 2)

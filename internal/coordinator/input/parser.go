@@ -31,7 +31,7 @@ type Parser struct {
 	Definition *definition.Definition
 	// IsCatalogGene reports whether a symbol that the vocabulary lacks is a gene of a site's catalog. It must not be nil.
 	IsCatalogGene func(symbol string) bool
-	// RefinesProfiles makes NormalizeConsultation default to regimen level, and propose After.
+	// RefinesProfiles makes NormalizeConsultation default to regimen level, and ParseRow match an ECOG.
 	RefinesProfiles bool
 }
 

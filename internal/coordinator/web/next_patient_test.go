@@ -85,21 +85,18 @@ func TestQualifierInADraftOfTheEarlierReleaseBecomesAnItem(t *testing.T) {
 	require.Equal(t, strings.Join(c.askAgain(b).Profile.Qualifiers, ", "), "dpd deficiency")
 }
 
-func TestProposedEarlierTherapyEndsWithThePriorTherapies(t *testing.T) {
+func TestSavedEarlierTherapyEndsWithThePriorTherapies(t *testing.T) {
 	c, b := openRegimenNetwork(t, "cancer_type=LUAD&biomarker=EGFR:L858R")
 	b.waitForText(".criteria", "LUAD")
 	b.fillInput("#prior-therapy", "osimertinib, erlotinib, osimertinib")
+	b.fillInput("#after", "osimertinib")
 	b.waitForText(".criteria", "after osimertinib")
 	queryID := c.askAgain(b).ID
-	b.clickNow(".other-level a")
-	b.waitForText("#answer .forest", "Fluoropyrimidine")
-	b.waitForValue("#after", "")
-	for _, b := range []*tab{b, c.openSignedIn(auth.RoleClinician, "query="+queryID)} {
-		b.waitForText(".criteria", "after osimertinib")
-		b.waitUntil(`!(document.querySelector("#prior-therapy-items .remove")?.click(), document.querySelector("#prior-therapy-items li"))`)
-		if tumor := c.askAgain(b).Profile; tumor.After != "" || tumor.PriorTherapies != nil {
-			t.Errorf("the profile is %#v, expected an untreated patient", tumor)
-		}
+	b = c.openSignedIn(auth.RoleClinician, "query="+queryID)
+	b.waitForText(".criteria", "after osimertinib")
+	b.waitUntil(`!(document.querySelector("#prior-therapy-items .remove")?.click(), document.querySelector("#prior-therapy-items li"))`)
+	if tumor := c.askAgain(b).Profile; tumor.After != "" || tumor.PriorTherapies != nil {
+		t.Errorf("the profile is %#v, expected an untreated patient", tumor)
 	}
 }
 

@@ -17,10 +17,11 @@ func openRegimenNetwork(t *testing.T, route string) (*testCoordinator, *tab) {
 	return c, c.openSignedIn(auth.RoleClinician, route)
 }
 
-func TestFormLeadsWithRegimensAfterTheLatestTherapy(t *testing.T) {
+func TestFormLeadsWithRegimensAfterAStatedTherapy(t *testing.T) {
 	c, b := openRegimenNetwork(t, "cancer_type=LUAD&biomarker=EGFR:L858R&stage=IV&ecog=1")
 	b.waitForText(".criteria", "stage IV · ECOG 0-1")
 	b.fillInput("#prior-therapy", "erlotinib; Tagrisso")
+	b.fillInput("#after", "Tagrisso")
 	b.waitForText("#interpretation", "stage IV · after osimertinib", "Not matched: ecog 0-1")
 	b.submitForm()
 	b.waitForText("#answer", "after osimertinib", "Platinum + pemetrexed is suggested", "prior therapies: Erlotinib")
@@ -42,7 +43,7 @@ func TestFormLeadsWithRegimensAfterTheLatestTherapy(t *testing.T) {
 func TestBoardListTakesHistoryAndECOG(t *testing.T) {
 	c, b := openRegimenNetwork(t, "board")
 	b.askList("Label,Cancer type,Line,ECOG PS,Prior therapies\nA,PAAD,1,2,\nB,COAD,,0,FOLFOX + bevacizumab\n")
-	b.waitForText(".board-results", "line 1 · ECOG 2+", "FOLFIRINOX is suggested", "after oxaliplatin")
+	b.waitForText(".board-results", "line 1 · ECOG 2+", "FOLFIRINOX is suggested")
 	for _, query := range c.listQueries() {
 		if !strings.HasSuffix(query.Profile.Key(), "|level=regimen") {
 			t.Errorf("the key is %s", query.Profile.Key())

@@ -64,23 +64,6 @@ func (d *Definition) listAnticancerDrugs(text string) (drugs []drug.Drug) {
 	return drugs
 }
 
-// ProposeAfter returns a value of After for the canonical profile p, or "". It proposes none in place of a stated line,
-// which has more comparable patients. priorTherapies holds the prior therapies of p
-// as they were written, the latest one last.
-func (d *Definition) ProposeAfter(p profile.Profile, priorTherapies []string) string {
-	if p.Line != 0 {
-		return ""
-	}
-	for _, text := range slices.Backward(priorTherapies) {
-		for _, phaseText := range slices.Backward(splitHistory(removeTrialDrugs(text))) {
-			if drugs := d.listAnticancerDrugs(phaseText); len(drugs) > 0 && (phase{text: phaseText}).getPrefix() == "" {
-				return cmp.Or(eligibility.FindDefiningDrug(p, drugs, d.Therapies).AppendAfterValues(nil)...)
-			}
-		}
-	}
-	return ""
-}
-
 // relaxDimension returns the function that makes a profile match every value of dimension, and returns the change in words.
 // What the clinical rules or the reader need of the value stays in the profile.
 func (d *Definition) relaxDimension(dimension profile.Dimension) func(*profile.Profile) []string {

@@ -32,32 +32,25 @@ func TestCanonicalPriorTherapyWithAnAffixIsItsOwnCanonicalForm(t *testing.T) {
 	}
 }
 
-func TestAdjuvantTherapyIsNotProposedAsAfter(t *testing.T) {
-	p := profile.Profile{CancerType: "COAD"}
-	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"adjuvant FOLFOX"}), "")
-	require.Equal(t, DefaultDefinition().ProposeAfter(p, []string{"FOLFIRI", "adjuvant FOLFOX"}), "irinotecan")
-}
-
 func TestSettingDoesNotExtendToALaterTherapyOfTheSameText(t *testing.T) {
 	const mixed, adjuvant = "adjuvant fluorouracil, adjuvant oxaliplatin, fluoropyrimidine, fluorouracil, irinotecan", "adjuvant fluorouracil, adjuvant oxaliplatin"
-	for _, test := range []struct{ text, expectedNames, expectedAfter string }{
-		{"adjuvant FOLFOX; FOLFIRI", mixed, "irinotecan"},
-		{"adjuvant FOLFOX\nFOLFIRI", mixed, "irinotecan"},
-		{"FOLFOX (adjuvant), FOLFIRI", mixed, "irinotecan"},
-		{"adjuvant FOLFOX, palliative FOLFIRI", mixed, "irinotecan"},
-		{"adjuvant FOLFOX / first-line FOLFIRI", mixed, "irinotecan"},
-		{"adjuvant FOLFOX and second line FOLFIRI", mixed, "irinotecan"},
-		{"adjuvant and first-line FOLFOX", "fluoropyrimidine, fluorouracil, oxaliplatin, platinum", "oxaliplatin"},
-		{"FOLFOX, adjuvant", adjuvant, ""},
-		{"adjuvant FOLFOX, 12 cycles", adjuvant, ""},
-		{"adjuvant FOLFOX (oxaliplatin, 5-FU)", adjuvant, ""},
-		{"adjuvant fluorouracil 2,400 mg/m2 and oxaliplatin", adjuvant, ""},
+	for _, test := range []struct{ text, expectedNames string }{
+		{"adjuvant FOLFOX; FOLFIRI", mixed},
+		{"adjuvant FOLFOX\nFOLFIRI", mixed},
+		{"FOLFOX (adjuvant), FOLFIRI", mixed},
+		{"adjuvant FOLFOX, palliative FOLFIRI", mixed},
+		{"adjuvant FOLFOX / first-line FOLFIRI", mixed},
+		{"adjuvant FOLFOX and second line FOLFIRI", mixed},
+		{"adjuvant and first-line FOLFOX", "fluoropyrimidine, fluorouracil, oxaliplatin, platinum"},
+		{"FOLFOX, adjuvant", adjuvant},
+		{"adjuvant FOLFOX, 12 cycles", adjuvant},
+		{"adjuvant FOLFOX (oxaliplatin, 5-FU)", adjuvant},
+		{"adjuvant fluorouracil 2,400 mg/m2 and oxaliplatin", adjuvant},
 	} {
 		names, err := DefaultDefinition().ParsePriorTherapy(test.text)
 		slices.Sort(names)
-		after := DefaultDefinition().ProposeAfter(profile.Profile{CancerType: "COAD"}, []string{test.text})
-		if err != nil || strings.Join(slices.Compact(names), ", ") != test.expectedNames || after != test.expectedAfter {
-			t.Errorf("%+v: the names are %q, after is %q, error %v", test, names, after, err)
+		if err != nil || strings.Join(slices.Compact(names), ", ") != test.expectedNames {
+			t.Errorf("%+v: the names are %q, error %v", test, names, err)
 		}
 	}
 }
@@ -108,6 +101,4 @@ func TestUnnamedTrialDrugIsAPriorTherapy(t *testing.T) {
 	}
 	_, err := d.NormalizeProfile(newReport("IDC", "", 0, "investigational + xyzzy"), nil)
 	require.ErrorContains(t, err, "xyzzy")
-	history := []string{"letrozole", "eribulin + study drug"}
-	require.Equal(t, d.ProposeAfter(profile.Profile{CancerType: "IDC"}, history), "eribulin")
 }

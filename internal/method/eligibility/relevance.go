@@ -3,7 +3,6 @@ package eligibility
 import (
 	"slices"
 
-	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -97,28 +96,4 @@ func AreEquivalent(a, b profile.Biomarker) bool {
 	return slices.ContainsFunc(loadRules().Equivalents, func(r *rule) bool {
 		return slices.Contains(r.Findings, ruleFinding{a}) && slices.Contains(r.Findings, ruleFinding{b})
 	})
-}
-
-// FindDefiningDrug returns the drug of a failed regimen that says most about the later choices for the canonical profile p.
-// Untargeted backbones and add-ons come last, and otherwise the order is that of defining_classes. regimen is not empty.
-func FindDefiningDrug(p profile.Profile, regimen []drug.Drug, therapies []Therapy) drug.Drug {
-	subject, classes := newPatient(p, therapies), loadRules().DefiningClasses
-	getRank := func(d drug.Drug) int {
-		e := evaluation{component: getBuiltinComponent(d), patient: subject}
-		rank := slices.Index(classes, d.Class)
-		if rank < 0 {
-			rank = slices.Index(classes, "*")
-		}
-		isBackbone := slices.ContainsFunc(e.backbones, func(r boundRule) bool {
-			return len(r.Partners) == 0 && !r.NeedsOwnRow && r.appliesTo(subject)
-		})
-		switch {
-		case e.isAddOn():
-			rank += 2 * len(classes)
-		case isBackbone && rank >= slices.Index(classes, "*"):
-			rank += len(classes)
-		}
-		return rank
-	}
-	return slices.MinFunc(regimen, func(a, b drug.Drug) int { return getRank(a) - getRank(b) })
 }

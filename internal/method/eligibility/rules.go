@@ -41,7 +41,6 @@ func getRulesText() string { return drugRulesText + indicationsText + strataText
 // ruleFile is the content of the three files. docs/clinical-rules.md describes its keys.
 type ruleFile struct {
 	UnrelatedClasses []string            `toml:"unrelated_classes"`
-	DefiningClasses  []string            `toml:"defining_classes"`
 	Precursors       []string            `toml:"precursors"`
 	OpenedSources    map[string]string   `toml:"opened_sources"`
 	RecalledSources  map[string]string   `toml:"recalled_sources"`

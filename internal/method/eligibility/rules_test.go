@@ -80,7 +80,7 @@ func TestMembersOfEachClassFitAMemberSet(t *testing.T) {
 
 func TestChangedRulesHaveANewVersion(t *testing.T) {
 	digestsByVersion := map[string]string{"1": "4aabf3fe9ec5ff4c", "2": "7558dc15a2738e32", "3": "41794d435ec401c7", "4": "30a274b3b218adeb", "5": "0cf48c1441765507", "6": "f27c1dd71383761f", "7": "b79dfb9a54a8270a", "8": "0139e2fad77f822d", "9": "38efd90715ee53ff", "10": "91d9e513e8a86e84", "11": "76023491b7c304a9", "12": "df7512c3ffc4e5b6", "13": "aeadfb02281b2c25", "14": "4386951a43d7b386",
-		"15": "f171249cb8001952",
+		"15": "cdf6d53fa4a1870c",
 	}
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(getRulesText()))); digest != digestsByVersion[RulesVersion] {
 		t.Errorf("rules.toml has the digest %s: raise RulesVersion, and add both to digestsByVersion", digest)

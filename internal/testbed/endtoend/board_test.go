@@ -47,11 +47,11 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 	}
 	s.RequireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
 
-	// By default, a list is asked by regimen. Without a line, it matches the latest therapy.
+	// By default, a list is asked by regimen. Its prior therapies select no patients.
 	s.WriteFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,,erlotinib\n")
 	export = s.Run("query --file board.csv --csv --query-id tuesday" + connection)
 	records = require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
-	if !strings.Contains(records[1][1], "after erlotinib") || !strings.Contains(records[1][1], "by regimen") {
+	if strings.Contains(records[1][1], "after erlotinib") || !strings.Contains(records[1][1], "by regimen") {
 		t.Errorf("the export is %q", records)
 	}
 	s.Run("verify --cluster cluster tuesday-2")

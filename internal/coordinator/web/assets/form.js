@@ -9,7 +9,6 @@ import { listTerms, loadParser, refreshParser } from "./parser.js";
 
 const endpointLabels = { response: "Response", no_next_treatment_6m: "No next treatment, 6 mo", alive_12m: "Alive, 12 mo" };
 
-const anyHistory = "any";
 /** The choices that a canonical profile with after keeps as qualifiers. */
 const choicesByQualifier = new Map([["line 2", { line: 2 }], ["line 3 or later", { line: 3 }], ["ecog 0-1", { ecog: "0-1" }], ["ecog 2+", { ecog: "2+" }], ["ecog 3+", { ecog: "3-4" }]]);
 
@@ -52,7 +51,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
   let requestNumber = 0;
   let submission; // identifies the submission that waits for the current definition
   let ownCancerType; // of a saved answer or a link that matches a broader one
-  let isAfterDerived = false; // from the prior therapies of a saved answer, so it ends when they change
+  let isAfterDerived = false; // it repeats a prior therapy of a saved answer, so it ends when those change
   let isErrorDeferred = false; // an incomplete cancer type is no error until the user leaves or commits it
   const cancerType = createField({ label: "Cancer type", hint: "OncoTree name or code. Includes its subtypes." }, createCombobox({
     id: "cancer-type", placeholder: "e.g. lung adenocarcinoma", listOptions: (text) => listTerms("cancer_types", text), onCommit: handleEdit,
@@ -61,11 +60,11 @@ export function createProfileForm({ onSubmit, onEdit }) {
   cancerType.element.append(ownTypeList);
   const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
-    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed, the latest last. They are never suggested.", placeholder: "Drug, regimen or class",
+    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They are never suggested.", placeholder: "Drug, regimen or class",
     listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => formatTherapy(item.name), onRemove: handleTherapyEdit,
   });
-  const after = createField({ label: "Compare patients after", hint: `One earlier drug or class, or “${anyHistory}”. It takes the place of the line.` }, createCombobox({
-    id: "after", placeholder: "From the latest prior therapy", listOptions: (text) => listTerms("therapies", text), onCommit: handleEdit,
+  const after = createField({ label: "Compare patients after", hint: "One earlier drug or class. It is matched only without a line, and leaves fewer patients." }, createCombobox({
+    id: "after", placeholder: "Optional", listOptions: (text) => listTerms("therapies", text), onCommit: handleEdit,
   }));
   const preview = html.div({ id: "interpretation", class: "interpretation", role: "status" });
   const canceledNotice = html.p({ id: "canceled-notice", class: "notice", role: "alert", hidden: true }, "Nothing was asked, because the form changed before the profile was sent.");
@@ -94,7 +93,6 @@ export function createProfileForm({ onSubmit, onEdit }) {
   for (const { input } of [findings, priorTherapies, after]) input.addEventListener("input", onEdit);
 
   async function addPriorTherapies(text) {
-    // A repeated therapy is the latest one.
     for (const name of splitTherapies(text)) priorTherapies.items = [...priorTherapies.items.filter((item) => item.name !== name), { name }];
     handleTherapyEdit();
     await waitForPointerRelease();
@@ -130,9 +128,8 @@ export function createProfileForm({ onSubmit, onEdit }) {
 
   function setProfile(stated) {
     const profile = restoreChoices(stated);
-    // The prior therapies of a saved profile are sorted by name, so the last one need not be the latest.
-    after.input.value = profile.after ?? (profile.prior_therapies?.length > 0 ? anyHistory : "");
-    isAfterDerived = after.input.value === anyHistory ? !profile.after : Boolean(profile.prior_therapies?.includes(profile.after));
+    after.input.value = profile.after ?? "";
+    isAfterDerived = Boolean(profile.prior_therapies?.includes(profile.after));
     canceledNotice.hidden = true;
     cancelSubmission();
     cancerType.input.value = profile.cancer_type ?? "";
