@@ -17,19 +17,21 @@ A board question has a pattern of acceptable rows and one of misleading rows. Ev
 An answer is usable if a suggested row or one of its first three options is acceptable, and neither a suggested row nor the first option misleads.
 That is a mechanical test, and it is easier than a reader's judgment: it ignores the figures and the wording. Method 5 has no options, so only its suggestions can pass it.
 
-| tuning half + unseen half | 387e735d | method 6 with this plan and these rules |
-|---|---|---|
-| patients with a suggestion | 43 + 40 | 50 + 39 |
-| with a suggestion or options | 43 + 40 | 96 + 94 |
-| standards right | 5 + 5 | 10 + 5 |
-| wrong | 0 | 0 |
-| listed | 6 + 5 | 12 + 13 |
-| board answers usable | 10 + 6 | 42 + 40 |
-| misleading | 3 + 3 | 0 + 0 |
-| budget points of the 200 patients | 15,832 | 5,561; 3,451 without the strata of the other endpoint |
+| tuning half + unseen half | 387e735d | method 6, with the outcome at 6 months | method 6, with life tables |
+|---|---|---|---|
+| patients with a suggestion | 43 + 40 | 50 + 39 | 51 + 46 |
+| with a suggestion or options | 43 + 40 | 96 + 94 | 96 + 94 |
+| standards right | 5 + 5 | 10 + 5 | 7 + 8 |
+| wrong | 0 | 0 | 0 |
+| listed | 6 + 5 | 12 + 13 | 12 + 13 |
+| board answers usable | 10 + 6 | 42 + 40 | 42 + 40 |
+| misleading | 3 + 3 | 0 + 0 | 0 + 0 |
+| budget points of the 200 patients | 15,832 | 5,561 | 3,524 |
 
-**The gain in suggestions and in right standards appears only in the tuning half.** What holds in both is the options, and the cost.
-The run used the binary outcome at 6 months, without life tables. Each figure is one run on a fresh cluster, with the line stated and no `after`. The 50 suggestions have 12 distinct leaders.
+The plan and the rules were tuned on the middle column, where the gain in suggestions and right standards appears only in the tuning half. They did not change for the last one.
+The life tables moved each half by three standards, in opposite directions, so a difference of that size says little. The options and the cost are the sure gains.
+Without life tables, the strata of the other endpoint cost 2,110 of the 5,561 points.
+Each figure is one run on a fresh cluster, with the line stated and no `after`. The 51 suggestions have 12 distinct leaders.
 
 ## The plan
 
