@@ -215,17 +215,39 @@ func (g *Gather) updateBounds() (isHolderPending bool) {
 	return isHolderPending
 }
 
-// computeBound needs the current bounds of the earlier strata. A site sends either the packet of any line or those of
-// the strata with its findings before it, so that bound is only what it exceeds theirs by. Their sum then bounds both cases.
+// computeBound needs the current bounds of the earlier strata.
 func (g *Gather) computeBound(stratumIndex, siteIndex int) int32 {
 	bound := g.lookUpBound(stratumIndex, siteIndex)
-	if g.strata[stratumIndex].Role != profile.RoleAnyLine || bound >= evidence.UnknownBound {
+	if g.strata[stratumIndex].Role != profile.RoleAnyLine {
 		return bound
 	}
+	var lineBounds []int32
 	for index := range stratumIndex {
 		if site := &g.strata[index].Sites[siteIndex]; g.strata[index].Role.HasFindings() && !site.IsHeard() {
-			bound -= site.Bound
+			lineBounds = append(lineBounds, site.Bound)
 		}
 	}
-	return max(bound, 0)
+	return BoundFallback(bound, lineBounds)
+}
+
+// maxDoubtfulBound is the largest bound that a catalog commonly gives for a profile without a packet.
+const maxDoubtfulBound = 8
+
+// BoundFallback returns the bound of an unheard site in the stratum of any line. catalogBound is that of its catalog,
+// and lineBounds are its bounds in the strata of the patient's lines.
+//
+// A site answers for any line only if it has no packet in those lines. If a line's bound shows one, the result is 0.
+// Otherwise it is what catalogBound exceeds lineBounds by, so that their sum bounds either reply.
+// journal/consultation-record.md has the alternatives.
+func BoundFallback(catalogBound int32, lineBounds []int32) int32 {
+	if catalogBound >= evidence.UnknownBound {
+		return catalogBound
+	}
+	for _, lineBound := range lineBounds {
+		if lineBound > maxDoubtfulBound {
+			return 0
+		}
+		catalogBound = max(catalogBound-lineBound, 0)
+	}
+	return catalogBound
 }

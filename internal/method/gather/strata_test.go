@@ -113,11 +113,13 @@ func TestOtherEndpointAndSparseAnyLineCauseNoFurtherRequest(t *testing.T) {
 	}
 }
 
-func TestMissingSiteCountsWithTheLargerOfItsTwoPossibleReplies(t *testing.T) {
-	for anyLineBound, expected := range map[int32]int32{8: 16, 48: 48} {
-		g := newStrataGather(1, 16, anyLineBound, 256, 16)
+func TestMissingSiteCountsWithTheReplyThatItCouldSend(t *testing.T) {
+	for _, c := range []struct{ ownBound, anyLineBound, expected int32 }{
+		{0, 48, 48}, {8, 48, 48}, {8, 4, 8}, {12, 48, 12}, {evidence.UnknownBound, 48, evidence.UnknownBound},
+	} {
+		g := newStrataGather(1, c.ownBound, c.anyLineBound, 256, 16)
 		g.TryClose(true)
-		require.Equal(t, g.inputs.Strata[0].Sites[0].Bound+g.inputs.Strata[1].Sites[0].Bound, expected)
+		require.Equal(t, g.inputs.Strata[0].Sites[0].Bound+g.inputs.Strata[1].Sites[0].Bound, c.expected)
 	}
 }
 

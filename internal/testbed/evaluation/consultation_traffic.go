@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/decision"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -29,24 +30,35 @@ type consultation struct {
 func (c *consultation) bindSites(faults []fault) *decision.Inputs {
 	inputs := *c.inputs
 	inputs.Strata = slices.Clone(inputs.Strata)
-	hasPacket := make([]bool, len(faults))
 	for index := range inputs.Strata {
 		stratum := &inputs.Strata[index]
 		stratum.Sites = make([]evidence.SiteResult, len(faults))
 		for siteIndex, siteFault := range faults {
 			site := &stratum.Sites[siteIndex]
 			site.Reply = c.replies[index][siteIndex]
-			if stratum.Role == profile.RoleAnyLine && hasPacket[siteIndex] {
-				site.Reply = evidence.Reply{State: evidence.Abstained}
-			}
-			hasPacket[siteIndex] = hasPacket[siteIndex] || site.State == evidence.Included
 			if siteFault != noFault {
 				setOffline(site)
 				site.CanReply = siteFault == paused || siteFault == silent
 			}
+			if stratum.Role == profile.RoleAnyLine {
+				applyFallback(site, inputs.Strata[:index], siteIndex)
+			}
 		}
 	}
 	return &inputs
+}
+
+// applyFallback changes the result of a site in the stratum of any line as the site and the gather do.
+func applyFallback(site *evidence.SiteResult, lineStrata []decision.Stratum, siteIndex int) {
+	var lineBounds []int32
+	for index := range lineStrata {
+		inLine := &lineStrata[index].Sites[siteIndex]
+		lineBounds = append(lineBounds, inLine.Bound)
+		if inLine.State == evidence.Included {
+			site.Reply = evidence.Reply{State: evidence.Abstained}
+		}
+	}
+	site.Bound = gather.BoundFallback(site.Bound, lineBounds)
 }
 
 func (c *consultation) decide(faults []fault) *decision.Decision {
