@@ -1,6 +1,8 @@
 package answer_test
 
 import (
+	"os"
+	"fmt"
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
@@ -52,6 +54,23 @@ func TestConsultationsReadIdenticallyAndVerify(t *testing.T) {
 		if countsByKind[kind] < 3 {
 			t.Errorf("the sample has %d answers of the kind %q: %v", countsByKind[kind], kind, countsByKind)
 		}
+	}
+}
+
+// A read calls no method, so these records stay valid when the decision changes. They pin the stored form and the lists.
+func TestStoredConsultationsKeepTheirBytes(t *testing.T) {
+	t.Parallel()
+	var savedRecords []struct {
+		Body                        []byte
+		Chunks                      [][]byte
+		AnswerSHA256, PacketsSHA256 string
+	}
+	require.NoError(t, json.Unmarshal(require.Value(os.ReadFile("testdata/consultations.json")), &savedRecords))
+	require.Equal(t, len(savedRecords), 12)
+	for _, saved := range savedRecords {
+		record := require.Value(answer.DecodeRecord(saved.Body, saved.Chunks))
+		require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(record.AnswerJSON())), saved.AnswerSHA256)
+		require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(record.PacketsJSON())), saved.PacketsSHA256)
 	}
 }
 

@@ -7,7 +7,7 @@
 // Invariants:
 //
 //   - A read calls no method and no clinical rule, so a change to either cannot alter a saved answer.
-//   - The rendering of the lists, the stored form and dictionary.txt never change. Package answer pins them by digests.
+//   - The rendering of the lists, the stored form and dictionary.txt never change. Package answer tests stored records.
 //   - The packets document holds every input of decision.Decide.
 //
 // Read record.go first, then lists.go and packet.go for the documents, stored.go and segment.go for the stored form,
