@@ -35,7 +35,7 @@ It is one scatter, one decision and one save. Each package knows only its neighb
 2. **The path does not know the method.** Entry and relay see parts, tokens and bounds, and no role.
    A reference to an earlier reply stands for all its parts.
 3. **Each part is an existing profile,** with its own floor, guard decision, charge and audit row. Strata add no disclosure rule.
-4. **A read needs no method.** The record stores the decision's JSON members, the digest of the packets document and a version-free summary.
+4. **A read needs no method.** The [record](consultation-record.md) stores the decision's JSON members and the digest of the packets document.
    A bug in a method can fail `verify`, and never a read.
 5. **The level is chosen before the scatter.** A site's registration says whether it records regimens. A consultation asks by class only
    if the sites that do hold under half of the patients, so it needs no second scatter, and nothing from an earlier query.
@@ -46,4 +46,5 @@ It is one scatter, one decision and one save. Each package knows only its neighb
 |---|---|---|
 | How do strata travel? | one request for each; one request with parts | Parts. Separate requests could be answered from two evidence versions, and `any_line` depends on the site's other parts. |
 | How does a network without drugs get classes? | always ask both levels; ask again; declare | Declare. Both levels double the packets and the charges, and a second scatter costs 105 ms in every consultation of such a network. |
+| Which level does a request without `therapy_level` have? | regimen, as the page asks; class, as before | Class. A program that follows the released documents would otherwise get other rows. |
 | How does a site that has not imported again contribute? | count it as missing; take its binary packet | Its binary packet, as a table of one interval with its own baseline. |
