@@ -22,7 +22,6 @@ const (
 	recentPageSize       = 60
 	maxRecentOffset      = 540
 	maxRecentReaderCount = 30
-	recentWriteTimeout   = time.Second
 )
 
 type recentAnswers struct {
@@ -86,13 +85,6 @@ func (s *server) prepareRecentNames(ctx context.Context, query *backend.Query) f
 		}
 		return []string{recent.FormatIndexName(requester, queryID, time.Now())}
 	}
-}
-
-// saveRecentQuery writes a consultation's id before the response, because the page's user has no other record of it.
-func (s *server) saveRecentQuery(ctx context.Context, queryID string) {
-	ctx, cancel := context.WithTimeout(ctx, recentWriteTimeout)
-	defer cancel()
-	s.recent.WaitForWrite(ctx, getSession(ctx).Requester(), queryID)
 }
 
 func (s *server) listRecentAnswers(ctx context.Context, input *recentInput) (*output[recentAnswers], error) {

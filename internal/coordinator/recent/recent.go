@@ -2,7 +2,7 @@
 //
 // A new answer is listed by an index entry in its own write. A repeated submission only adds its id to memory,
 // and a background writer merges those ids into one register for each requester, at a bounded rate.
-// A crash loses the unwritten ids, unless the caller has used WaitForWrite.
+// A crash loses the unwritten ids.
 package recent
 
 import (
@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -54,8 +53,6 @@ type document struct {
 type Index struct {
 	store  kv.Client
 	logger *slog.Logger
-	// writes lets the callers of WaitForWrite share one write for each requester.
-	writes singleflight.Group
 
 	mutex sync.Mutex
 	// pending holds each requester's entries, oldest first, until their write is confirmed.
@@ -97,26 +94,6 @@ func (x *Index) AddQuery(requester, queryID string) {
 		x.queue = append(x.queue, requester)
 	}
 	x.pending[requester] = append(entries[max(len(entries)+1-MaxEntryCount, 0):], added)
-}
-
-// WaitForWrite writes requester's list at once. It returns when the list holds queryID from AddQuery, when a write
-// fails or when ctx is done. In the last two cases the background writer still has the id.
-func (x *Index) WaitForWrite(ctx context.Context, requester, queryID string) {
-	requester = auth.FoldRequester(requester)
-	for slices.ContainsFunc(x.copyPending(requester), func(e entry) bool { return e.QueryID == queryID }) {
-		select {
-		case result := <-x.writes.DoChan(requester, func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
-			defer cancel()
-			return nil, x.writePending(ctx, requester)
-		}):
-			if result.Err != nil {
-				return
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // ListQueryIDs returns requester's latest maxCount query ids, newest first, with those that this coordinator has not written yet.
