@@ -19,9 +19,9 @@ const upgradeQueryInterval = time.Second / 25
 
 // upgradeLoad submits upgradeProfiles in turn for as long as an upgrade takes, and keeps every answer. Each failed call fails the test.
 type upgradeLoad struct {
-	t       *testing.T
-	auditor *client.Client
-	stop    func()
+	t                  *testing.T
+	auditor, clinician *client.Client
+	stop               func()
 
 	mutex       sync.Mutex
 	answers     map[string][]byte
@@ -29,27 +29,43 @@ type upgradeLoad struct {
 }
 
 func (n *upgradeNetwork) startLoad() *upgradeLoad {
-	load, clinician := &upgradeLoad{t: n.T, auditor: n.newClient("auditor.token"), answers: map[string][]byte{}}, n.newClient("api.token")
-	ctx, cancel := context.WithCancel(n.T.Context())
+	load := &upgradeLoad{
+		t: n.T, auditor: n.newClient("auditor.token"), clinician: n.newClient("api.token"), answers: map[string][]byte{},
+	}
+	load.start(true)
+	return load
+}
+
+// start runs the load until stop. With hasConsultations, a consultation accompanies each round of the profiles.
+func (l *upgradeLoad) start(hasConsultations bool) {
+	ctx, cancel := context.WithCancel(l.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
 		ticker := time.NewTicker(upgradeQueryInterval)
 		defer ticker.Stop()
 		for index := 0; ctx.Err() == nil; index++ {
 			// Each profile goes to both coordinators in turn.
-			group.Go(func() {
-				load.submitQuery(clinician.StartAt(index/len(upgradeProfiles)), upgradeProfiles[index%len(upgradeProfiles)])
-			})
+			clinician := l.clinician.StartAt(index / len(upgradeProfiles))
+			group.Go(func() { l.submitQuery(clinician, upgradeProfiles[index%len(upgradeProfiles)]) })
+			if hasConsultations && index%len(upgradeProfiles) == 0 {
+				group.Go(func() { l.submitConsultation(clinician) })
+			}
 			<-ticker.C
 		}
 	})
-	load.stop = sync.OnceFunc(func() {
+	l.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
-		n.T.Logf("the load has %d answers, and its slowest call took %v", len(load.answers), load.maxDuration)
+		l.t.Logf("the load has %d answers, and its slowest call took %v", len(l.answers), l.maxDuration)
 	})
-	n.T.Cleanup(load.stop)
-	return load
+	l.t.Cleanup(l.stop)
+}
+
+func (l *upgradeLoad) submitConsultation(clinician *client.Client) {
+	query := client.Query{ID: client.NewQueryID(), Profile: consultedProfile}
+	if _, err := clinician.Consult(context.Background(), query); err != nil {
+		l.t.Errorf("a consultation failed at %v: %v", time.Now().Format(time.TimeOnly), err)
+	}
 }
 
 func (l *upgradeLoad) submitQuery(clinician *client.Client, query client.Profile) {

@@ -38,6 +38,9 @@ var upgradeProfiles = []client.Profile{
 	{Biomarkers: []client.Biomarker{{Gene: "BRAF", Variant: "V600E"}}},
 }
 
+// consultedProfile cannot be broadened, so its consultations always ask for the same packets.
+var consultedProfile = client.Profile{CancerType: "LUAD"}
+
 func formatSentinelRows() string {
 	var rows strings.Builder
 	for index := range sentinelCount {
@@ -97,6 +100,17 @@ func (n *upgradeNetwork) readPackets(clinician, auditor *client.Client, query cl
 	}
 	require.NoError(n.T, json.Unmarshal(require.Value(auditor.GetPackets(n.T.Context(), result.QueryID)).Body, &packets))
 	return packets
+}
+
+// consult returns each coordinator's answer to a consultation about consultedProfile.
+func (n *upgradeNetwork) consult() (answers []*client.Answer) {
+	clinician := n.newClient("api.token")
+	for index := range n.apiURLs {
+		query := client.Query{ID: client.NewQueryID(), Profile: consultedProfile}
+		response := require.Value(clinician.StartAt(index).Consult(n.T.Context(), query))
+		answers = append(answers, require.Value(response.DecodeConsultation()))
+	}
+	return answers
 }
 
 func (n *upgradeNetwork) readState() (state networkState, methodVersion int) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -107,43 +108,45 @@ func TestPreviousReleaseUpgradesAndGoesBack(t *testing.T) {
 	s := harness.NewShell(t)
 	s.Executable = *previousExecutable
 	n := startUpgradeNetwork(s)
+	n.consult() // pays for the packets of the load's consultations
 	state := n.changeState("created")
 	load := n.startLoad()
-	requireStage := func(stage string, methodVersion int) {
+	requireStage := func(stage string) {
 		t.Helper()
-		n.requireState(stage, state, methodVersion)
+		n.requireState(stage, state, answer.MethodVersion)
 		t.Logf("%s: %d answers and their packets read identically", stage, load.requireSavedAnswers())
 	}
 	reverseOrder := n.listUpgradeOrder()
 	slices.Reverse(reverseOrder)
 
 	n.restartNodes(*harness.Executable, n.listUpgradeOrder())
-	requireStage("after the upgrade", answer.MethodVersion-1)
+	requireStage("after the upgrade")
 	n.repeatHospitalSteps()
-	requireStage("after the imports", answer.MethodVersion-1)
+	requireStage("after the imports")
 	state = n.changeState("upgraded")
 
 	n.restartNodes(*previousExecutable, reverseOrder)
-	requireStage("after the downgrade", answer.MethodVersion-1)
+	requireStage("after the downgrade")
 	state = n.changeState("downgraded")
 
 	n.restartNodes(*harness.Executable, n.listUpgradeOrder())
-	requireStage("after the second upgrade", answer.MethodVersion-1)
+	requireStage("after the second upgrade")
 	n.repeatHospitalSteps()
-	requireStage("after the second imports", answer.MethodVersion-1)
+	requireStage("after the second imports")
 
+	load.stop()
+	// A consultation with strata pays for further packets, which would hide a second charge for the earlier ones.
+	load.start(false)
 	if output := s.Run("network raise-version --dir authority"); !strings.Contains(output, fmt.Sprint("version is ", transport.NewestVersion)) {
 		t.Fatalf("raise-version printed: %s", output)
 	}
-	for _, url := range n.apiURLs {
-		if !harness.PollUntil(func() bool {
-			return fmt.Sprint(s.RunQuery("query --token-file api.token --biomarker TP53 --url " + url).Method["version"]) == fmt.Sprint(answer.MethodVersion)
-		}) {
-			t.Fatalf("%s gives no answer of method version %d", url, answer.MethodVersion)
-		}
-	}
-	requireStage("after raise-version", answer.MethodVersion)
+	requireStage("after raise-version")
 	load.stop()
+	lacksStrata := func(result *client.Answer) bool { return !result.HasStrata() }
+	if !harness.PollUntil(func() bool { return !slices.ContainsFunc(n.consult(), lacksStrata) }) {
+		t.Fatal("a coordinator gives no consultation with strata after raise-version")
+	}
+	state, _ = n.readState()
 
 	n.stopNodes(withdrawingSite)
 	s.Executable = *previousExecutable
@@ -151,5 +154,5 @@ func TestPreviousReleaseUpgradesAndGoesBack(t *testing.T) {
 	n.Executable = *harness.Executable
 	n.startNodes(withdrawingSite)
 	n.restartNodes(*harness.Executable, n.listUpgradeOrder())
-	requireStage("after a further restart", answer.MethodVersion)
+	requireStage("after a further restart")
 }
