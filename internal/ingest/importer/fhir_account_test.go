@@ -311,3 +311,13 @@ func TestRequestWithoutAReadTypeGetsANote(t *testing.T) {
 	require.NoError(t, err)
 	requireRemark(t, result.Notes, "MedicationStatement", "requested without MedicationStatement")
 }
+
+func TestPatientWithTooManyTherapiesIsDropped(t *testing.T) {
+	resources := resourceList{accountPatient, accountCancer, accountDose}
+	for index := range 5001 {
+		resources = append(resources, newTherapy("2020-05-01", "O").With("id", fmt.Sprint(index)))
+	}
+	result, err := readFiles(t, map[string]string{"a.json": string(fhir.NewBundle(resources...).Encode())}, "", "")
+	require.NoError(t, err)
+	requireRemark(t, result.Dropped, "Patient/p", "limit of 5000")
+}

@@ -224,12 +224,20 @@ func (b *chartBuilder) cleanDate(date string) string {
 func (b *chartBuilder) addReferenceTargets(records []*record) {
 	var conditions []*Cancer
 	diagnoses := map[storedTerm]bool{}
+	therapyCount := 0
 	morphologies := b.listStatedMorphologies(records)
 	if morphologies[""] != nil && countCancerRecords(records) > 1 {
 		delete(morphologies, "")
 	}
 	for _, item := range records {
-		switch read := item.content.Value(); {
+		read := item.content.Value()
+		if read.isTherapy || read.statesSetting(item) {
+			if therapyCount++; therapyCount > maxTherapyCount {
+				b.Exclusion = fmt.Sprintf("the count of therapy records exceeds the limit of %d", maxTherapyCount)
+				return
+			}
+		}
+		switch {
 		case read.kind == kindCancer:
 			diagnoses[read.term] = true
 			if len(diagnoses) > maxDiagnosisCount {

@@ -154,15 +154,22 @@ var unnamedTherapy = &Medication{
 // IsUnnamed reports whether the export names no drug of the treatment.
 func (m *Medication) IsUnnamed() bool { return m == unnamedTherapy }
 
+// maxTherapyCount is the limit on the therapies and stated settings of one chart. Each is compared with every dose.
+const maxTherapyCount = 5000
+
+// statesSetting reports whether c, the content of item, gives a setting to the doses of its date.
+// That of a Procedure can be the setting of a surgery or a radiotherapy.
+func (c *content) statesSetting(item *record) bool {
+	return c.dose.hasSetting() && c.kind != kindDose && !c.isVoidDose && !item.hasType("Procedure")
+}
+
 // addTherapies applies each record that states a therapy or a setting to the doses that start with it, and adds a
 // dose for a therapy that no medication records.
 func (b *chartBuilder) addTherapies() {
 	medicationCount := len(b.Doses)
 	for _, item := range b.sortedRecords {
 		read := item.content.Value()
-		// The setting of a Procedure that is no therapy can be that of a surgery or a radiotherapy.
-		isSetting := read.dose.hasSetting() && read.kind != kindDose && !read.isVoidDose && !item.hasType("Procedure")
-		if !read.isTherapy && !isSetting {
+		if !read.isTherapy && !read.statesSetting(item) {
 			continue
 		}
 		therapy := Dose{Origin: Origin{Key: item.key}, DoseState: read.dose, IsForCancer: true, therapyKey: item.key}
