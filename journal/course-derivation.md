@@ -24,6 +24,8 @@ A substitution is limited to 182 days, or erlotinib followed a year later by osi
 
 ## Unrecorded deaths
 
+[Incomplete follow-up](incomplete-follow-up.md) has replaced this rule for calendar dates.
+
 Half the follow-up counts as a success. The first idea was to withhold an endpoint when a quarter of a site's successes rest on that rule.
 Real sites exceed this: among TCGA's, `alive_12m` has 55 of 68, 17 of 45 and 29 of 94. The share that matters is also lower: with a third of the deaths
 unrecorded and 43% inflated to 57%, we estimate it at 16%. So 15% gives a note, and withholding also needs 100 such courses, or without any death 20 (11 for `alive_12m`), or 3 in stage IV.

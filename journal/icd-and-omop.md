@@ -32,6 +32,8 @@ The ICD-10 codes from C81 on, the ICD-10-CM extensions and the other rules were 
 
 ## OMOP
 
+[Records instead of a case file](omop-records.md) has replaced this design.
+
 The query reads `drug_exposure`, not the `episode` table. Episodes hold regimens and lines directly, but each hospital derives them by its own algorithm, if at all.
 Drug periods let the importer apply the same rules as for FHIR. The cost is that intent is unknown. Counting adjuvant courses would raise both landmark rates, so a course needs a sign of advanced disease.
 

@@ -54,3 +54,19 @@ exports are withheld with their cause, and the four that a declaration describes
 The life table is less exact. With `"visits"` or `"follow-up"`, and about 45% of the patients lost within a year, it ended 4 to 5 points too low for one of the two therapies.
 Two things can cause that, and were not measured apart: a death counts up to 90 days after the last contact, and a course needs 91 days and an outcome of `alive_12m` to be at risk at all.
 Giving survivors the same 90 days would remove the first. It was not built, because a patient who left at once for treatment elsewhere would then be a success.
+
+Four sites of a local cluster, with 400 such patients each, gave the same picture. The complete export and the four declared ones suggested the therapy with the higher survival.
+The six undeclared incomplete ones escalated: five were withheld at every site, and random loss beside a register at three of four.
+
+## Cost
+
+`site check` of 200,000 patients, alternating with the previous release on three cores of a busy machine. CPU seconds and peak MiB:
+
+| export | runs | before | after | after, 100,000 patients |
+|---|---|---|---|---|
+| case file with dates | 5 | 4.0 to 5.0; 332 to 341 | 3.9 to 4.9; 318 to 338 | 1.8; 208 |
+| cBioPortal study without copy numbers | 3 | 9.5 to 10.4; 578 to 589 | 9.8 to 10.3; 581 to 591 | 4.3; 317 |
+| FHIR, with that reader's own changes | 1 | 127; 1,558 | 124; 1,303 | 58; 701 |
+
+The log first cost 5% of the time and up to 5% of the peak of a case file. Histograms in arrays instead of maps, and reusing two buffers per patient, took that back; they were not measured apart.
+Releasing each row's dates early gained nothing measurable.

@@ -42,7 +42,7 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 	if err != nil {
 		return err
 	}
-	header.reportUnreadHeadings(terms, result)
+	reportUnreadHeadings(header.unreadHeadings, terms, result)
 	table := newCourseTable("", header.columns, file.estimateRowCount(fileSize), terms, result)
 	err = file.readRecords(header, "", result, func(number int, values *record) error {
 		return table.addRecord(number, values, nil, nil)
@@ -87,7 +87,9 @@ func (f *csvFile) readFields(reader *csv.Reader) ([]string, error) {
 }
 
 // readRecords calls addRecord for each record below header, and reports the rows that are none.
-func (f *csvFile) readRecords(header *layout, locationPrefix string, result *Result, addRecord func(int, *record) error) error {
+func (f *csvFile) readRecords(
+	header *layout, locationPrefix string, result *Result, addRecord func(int, *record) error,
+) error {
 	_, _ = f.buffered.Discard(header.bodyOffset) // the bytes are buffered
 	reader := newCSVReader(f.buffered, header.separator)
 	getLocation := func(number int) string { return locationPrefix + "row " + strconv.Itoa(number) }
@@ -108,11 +110,12 @@ func (f *csvFile) readRecords(header *layout, locationPrefix string, result *Res
 		}
 		line, _ := reader.FieldPos(0)
 		number := header.headerRow + line
+		addValues := func() error { return addRecord(number, &values) }
 		if err := header.checkFieldCount(fields); err != nil {
 			result.addError(getLocation(number), err.Error())
 		} else if header.isRepeatedHeader(fields) {
 			result.addDropped(getLocation(number), reasonRepeatedHeader)
-		} else if err := header.readRecords(fields, &values, func() error { return addRecord(number, &values) }); err != nil {
+		} else if err := header.readRecords(fields, &values, addValues); err != nil {
 			return err
 		}
 	}

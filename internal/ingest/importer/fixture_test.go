@@ -98,7 +98,8 @@ func checkFuzzResult(t *testing.T, result *Result, err error) {
 func formatCoursesAndItems(result *Result) (text string) {
 	for index, outcomes := range strings.Fields(formatOutcomes(result)) {
 		c := result.Courses[index]
-		text += fmt.Sprintf("%s %s %s/%d %s %s", c.PatientID, c.CancerType, c.Stage, c.Line, strings.Join(c.Drugs, "+"), outcomes)
+		text += fmt.Sprintf("%s %s %s/%d %s %s", c.PatientID, c.CancerType, c.Stage, c.Line, strings.Join(c.Drugs,
+			"+"), outcomes)
 		if len(c.Biomarkers) > 0 || c.ECOG != "" {
 			text += fmt.Sprint(" ", c.Biomarkers, c.ECOG)
 		}

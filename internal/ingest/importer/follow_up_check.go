@@ -157,7 +157,8 @@ func (c *followUpCheck) run() {
 	groups := slices.SortedFunc(maps.Keys(tallies), func(a, b courseGroup) int {
 		return cmp.Or(strings.Compare(a.tissue, b.tissue), strings.Compare(a.treatment, b.treatment))
 	})
-	for _, findFault := range []func(courseGroup, *followUpTally) *followUpFault{c.findLostSurvivors, c.findLostDeaths} {
+	finders := []func(courseGroup, *followUpTally) *followUpFault{c.findLostSurvivors, c.findLostDeaths}
+	for _, findFault := range finders {
 		for _, group := range groups {
 			if fault := findFault(group, tallies[group]); fault != nil {
 				c.withhold(fault)
@@ -261,7 +262,8 @@ func (c *followUpCheck) findLostSurvivors(group courseGroup, tally *followUpTall
 		uncountedCount += counts[0]
 	}
 	const advice = "export every visit, or the last day on which the source would show an event as the last contact"
-	return &followUpFault{describeCause(group, tally, uncountedCount, condition, tally.getBalancedRate(0)), advice, false}
+	cause := describeCause(group, tally, uncountedCount, condition, tally.getBalancedRate(0))
+	return &followUpFault{cause, advice, false}
 }
 
 // findLostDeaths returns nil unless the rate of group can be too high.
@@ -270,7 +272,8 @@ func (c *followUpCheck) findLostDeaths(group courseGroup, tally *followUpTally) 
 	if cause != "" && c.canOmitDeaths() {
 		return &followUpFault{cause, adviceDeclare, true}
 	}
-	if cause := describeBias(group, tally, undatedHaveDied, maxShownBias, "have an undated or unknown death"); cause != "" {
+	cause = describeBias(group, tally, undatedHaveDied, maxShownBias, "have an undated or unknown death")
+	if cause != "" {
 		return &followUpFault{cause, "export the dates of death", false}
 	}
 	return nil
@@ -323,7 +326,8 @@ func (c *followUpCheck) removeRecentOutcomes(groups []courseGroup, tallies map[c
 	isRecent := map[courseGroup]bool{}
 	for _, group := range groups {
 		z, _ := group.getMargin()
-		if tally := tallies[group]; tally.getBalancedRate(max(z, minBalanceMargin))-tally.counted.getRate() > maxShownBias {
+		tally := tallies[group]
+		if tally.getBalancedRate(max(z, minBalanceMargin))-tally.counted.getRate() > maxShownBias {
 			isRecent[group] = true
 			c.addNote("export", fmt.Sprintf("most %s that lack a result started recently, so they count for %s "+
 				"only once their landmark precedes the export's end", group, c.name))

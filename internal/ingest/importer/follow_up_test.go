@@ -78,7 +78,9 @@ var followUpKinds = []followUpKind{
 		`contacts = "visits", deaths_complete = true`, "courses end early"},
 	{"random loss of contacts and deaths", func(p simulatedPatient) (int, int) { return p.lossDay, p.lossDay },
 		`contacts = "follow-up"`, "courses end early"},
-	{"prescribing system without register", func(p simulatedPatient) (int, int) { return p.lastDoseDay, p.lastDoseDay + 30 },
+	{"prescribing system without register", func(p simulatedPatient) (int, int) {
+		return p.lastDoseDay, p.lastDoseDay + 30
+	},
 		"", causeLostSurvivors},
 	{"most deaths of one therapy are unrecorded", func(p simulatedPatient) (int, int) {
 		return math.MaxInt, map[bool]int{true: 0, false: math.MaxInt}[p.drug == "pembrolizumab" && p.draw < 0.8]
@@ -148,7 +150,9 @@ func getLifeTableRate(result *Result, drug string) float64 {
 }
 
 func hasLifeTable(result *Result) bool {
-	return slices.ContainsFunc(result.Courses, func(c cohort.Course) bool { return c.EventTime != cohort.EventTimeUnknown })
+	return slices.ContainsFunc(result.Courses, func(c cohort.Course) bool {
+		return c.EventTime != cohort.EventTimeUnknown
+	})
 }
 
 // requireTrueRates compares the published rates with those of all patients.
@@ -168,7 +172,8 @@ func requireTrueRates(t *testing.T, name string, result *Result, patients []simu
 		}
 		// No patient has a next treatment, so the life table ends at the survival too.
 		// Heavy early loss lowers it by up to 5 points, which journal/incomplete-follow-up.md explains.
-		if actual := getLifeTableRate(result, drug); hasLifeTable(result) && math.Abs(actual-expected) > max(tolerance, 0.06) {
+		if actual := getLifeTableRate(result, drug); hasLifeTable(result) &&
+			math.Abs(actual-expected) > max(tolerance, 0.06) {
 			t.Errorf("%s: the life table of %s ends at %.3f, expected %.3f", name, drug, actual, expected)
 		}
 	}
@@ -189,11 +194,13 @@ func TestIncompleteFollowUpGivesTrueRatesOrNamesTheCause(t *testing.T) {
 			switch isWithheld := NewReport(result).Endpoints[aliveIndex].IsWithheld; {
 			case kind.cause == "":
 				requireTrueRates(t, name, result, patients, 0.03)
-				if notes := fmt.Sprint(result.Notes); strings.Contains(notes, "withhold") || len(result.ReviewEntries) > 0 {
+				if notes := fmt.Sprint(result.Notes); strings.Contains(notes, "withhold") ||
+					len(result.ReviewEntries) > 0 {
 					t.Errorf("%s: got the notes %s and the review items %v", name, notes, result.ReviewEntries)
 				}
 			case isWithheld:
-				requireRemark(t, result.Notes, "export", map[bool]string{true: kind.cause, false: "withholds"}[hasCalendar])
+				requireRemark(t, result.Notes, "export", map[bool]string{true: kind.cause,
+					false: "withholds"}[hasCalendar])
 				if result.countSuccesses(aliveIndex) > 0 || hasLifeTable(result) {
 					t.Errorf("%s: a withheld endpoint has outcomes", name)
 				}
@@ -240,15 +247,20 @@ func TestFalseDeclarationDoesNotHideLostSurvivors(t *testing.T) {
 	recorded := followUpKinds[1].export(simulateCohort(3, 400))
 	for _, declaration := range []string{`contacts = "visits"`, `contacts = "follow-up"`, `deaths_complete = true`} {
 		if result := readModel(t, "dates", recorded, declaration); result.countSuccesses(aliveIndex) > 0 {
-			t.Errorf("%s: alive_12m is published with the rate %.2f", declaration, getSurvivalRate(result, "carboplatin"))
+			t.Errorf("%s: alive_12m is published with the rate %.2f", declaration, getSurvivalRate(result,
+				"carboplatin"))
 		}
 	}
 }
 
 func TestRegisterThatLagsBehindTheTreatmentsGivesTrueRates(t *testing.T) {
 	patients := simulateCohort(4, 2000)
-	kind := followUpKind{getEnds: func(p simulatedPatient) (int, int) { return p.lastDoseDay, simulatedExportDay - 400 }}
-	requireTrueRates(t, "lag", readModel(t, "dates", kind.export(patients), followUpKinds[1].declaration), patients, 0.03)
+	kind := followUpKind{getEnds: func(p simulatedPatient) (int, int) {
+		return p.lastDoseDay,
+			simulatedExportDay - 400
+	}}
+	requireTrueRates(t, "lag", readModel(t, "dates", kind.export(patients), followUpKinds[1].declaration), patients,
+		0.03)
 }
 
 func TestEarlyDeathsOfANewDrugDoNotCountWithoutItsSurvivors(t *testing.T) {
@@ -278,7 +290,8 @@ func TestDeclaredSourcesDecideShortFollowUp(t *testing.T) {
 		`deaths_complete = true, cutoff = 2021-12-31, contacts = "Visits"`:     "S-S S-F S--",
 		`deaths_complete = true, cutoff = 2021-12-31, contacts = "treatments"`: "SSS SFF S--",
 		`deaths_complete = true, contacts = "treatments", shifted = true`:      "S-- SFF S--",
-		`deaths_complete = true, contacts = "treatments"`:                      "S-- S-- S--", // The deaths end before the landmarks.
+		// The deaths end before the landmarks.
+		`deaths_complete = true, contacts = "treatments"`: "S-- S-- S--",
 	} {
 		result := require.Value(readCaseText(t, content, "dates = {"+declaration+"}"))
 		if actual := formatOutcomes(result); actual != expected {
@@ -290,13 +303,15 @@ func TestDeclaredSourcesDecideShortFollowUp(t *testing.T) {
 }
 
 func TestVitalStatus(t *testing.T) {
-	const withDeath, withoutDeath = "start_day,death_day,last_contact_day,Vital status", "start_day,last_contact_day,vital_status"
+	const withDeath, withoutDeath = "start_day,death_day,last_contact_day,Vital status",
+		"start_day,last_contact_day,vital_status"
 	for _, test := range []struct{ columns, rows, mappingText, expected, note string }{
 		{withoutDeath, "0,300,Dead 0,300,alive 0,400,1:DECEASED 0,100,D", "", "SSF SSS SSS SFF", ""},
 		{withoutDeath, "0,300, 0,300,Unknown 0,400,lost 0,100,dead", "", "SS- SS- SSS SFF", "the status is unknown"},
 		{withoutDeath, "0,300,0 0,300,1", "[vital_status]\n0 = 'dead'\n1 = 'alive'", "SSF SSS", ""},
 		{withoutDeath, "0,0,dead", "", "S--", "the death has no date"},
-		{"end_day," + withoutDeath, "300,0,300,dead 200,0,300,dead", "dates.contacts = 'treatments'", "SS- SSF", "has no date"},
+		{"end_day," + withoutDeath, "300,0,300,dead 200,0,300,dead", "dates.contacts = 'treatments'", "SS- SSF",
+			"has no date"},
 		{withDeath, "0,,300,dead 0,,300, 0,320,300,dead 0,,400,dead", "", "SS- SSS SSF SSS", "the death has no date"},
 		{withDeath, "0,320,300,0 0,,300,1 0,,400,1", "", "SSF SS- SSS", "the status is unknown"},
 		{withDeath, "0,320,300,0 0,,300,1", "headings.'Vital status' = 'ignore'", "SSF SSS", ""},
@@ -305,7 +320,8 @@ func TestVitalStatus(t *testing.T) {
 		result, err := readCaseText(t, newDatedFile(test.columns, strings.Fields(test.rows)...), test.mappingText)
 		require.NoError(t, getRefusal(result, err))
 		notes := fmt.Sprint(result.Notes)
-		if actual := formatOutcomes(result); actual != test.expected || !strings.Contains(notes, cmp.Or(test.note, "[]")) {
+		if actual := formatOutcomes(result); actual != test.expected ||
+			!strings.Contains(notes, cmp.Or(test.note, "[]")) {
 			t.Errorf("rows %s: got the outcomes %s, expected %s; notes: %s", test.rows, actual, test.expected, notes)
 		}
 	}

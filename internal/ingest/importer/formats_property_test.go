@@ -131,7 +131,8 @@ func buildStudyFiles(random *rand.Rand, patients []modelPatient) map[string]stri
 	var patientRows, sampleRows, mutationRows, courseRows [][]string
 	for _, p := range patients {
 		status := map[bool]string{false: "0:LIVING", true: "1:DECEASED"}[p.isDeceased]
-		patientRows = append(patientRows, []string{p.id, "IV", status, fmt.Sprintf("%.2f", float64(p.lastDay+p.deathDelay)*12/365.25)})
+		patientRows = append(patientRows, []string{p.id, "IV", status, fmt.Sprintf("%.2f",
+			float64(p.lastDay+p.deathDelay)*12/365.25)})
 		sampleRows = append(sampleRows, []string{p.id, p.id + "-T", p.cancerType})
 		mutationRows = append(mutationRows, []string{"BRAF", p.id + "-T", "p.V600E", "orientation"})
 		if p.change != "" {
@@ -202,7 +203,8 @@ func buildTableFiles(random *rand.Rand, patients []modelPatient) map[string]stri
 		death := map[bool]string{true: formatModelDate(p.lastDay + p.deathDelay)}[p.isDeceased]
 		patientRows = append(patientRows, []string{p.id, status, death, formatModelDate(p.lastDay)})
 		biomarkers := map[bool]string{true: "KRAS " + p.change}[p.change != ""]
-		tumorRows = append(tumorRows, []string{p.id, "1", "BCC", "I", ""}, []string{p.id, "2", p.cancerType, "IV", biomarkers})
+		tumorRows = append(tumorRows, []string{p.id, "1", "BCC", "I", ""}, []string{p.id, "2", p.cancerType, "IV",
+			biomarkers})
 		for _, c := range p.courses {
 			setting := map[bool]string{true: "adjuvant"}[c.isAdjuvant]
 			for _, name := range append([]string{"ondansetron"}, c.drugs...) {
@@ -251,7 +253,8 @@ func requireEqualLines(t *testing.T, name string, actual, expected []string) {
 		return slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) })
 	}
 	if !slices.Equal(actual, expected) {
-		t.Fatalf("%s: got the unexpected courses %q, and not %q", name, listOthers(actual, expected), listOthers(expected, actual))
+		t.Fatalf("%s: got the unexpected courses %q, and not %q", name, listOthers(actual, expected),
+			listOthers(expected, actual))
 	}
 }
 

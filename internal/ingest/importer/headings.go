@@ -56,8 +56,8 @@ func (l *layout) listUnreadHeadings(header []string, terms *mapping.Mapping) (he
 
 // reportUnreadHeadings adds a review item for each unread column that [headings] does not resolve.
 // Most such columns change no count, so the items count toward no limit.
-func (l *layout) reportUnreadHeadings(terms *mapping.Mapping, result *Result) {
-	for _, heading := range l.unreadHeadings {
+func reportUnreadHeadings(headings []string, terms *mapping.Mapping, result *Result) {
+	for _, heading := range headings {
 		term := mapping.Term{Names: []string{heading}}
 		item := mapping.Headings.NewItem(term)
 		if _, isMapped := terms.LookupEntry(mapping.Headings, term); isMapped || terms.IsDeclaredUnknown(item) {

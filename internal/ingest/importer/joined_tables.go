@@ -131,13 +131,15 @@ func (j *joinedTables) addHeader(name, path string) error {
 	for column, isPresent := range file.columns {
 		if isPresent && isCourseColumn(column) {
 			file.columns[column] = false
-			j.result.addNote(name, mapping.ColumnNames[column]+" describes a course, so it is read only in a table of treatments")
+			j.result.addNote(name, mapping.ColumnNames[column]+" describes a course, so it is read only in a table "+
+				"of treatments")
 		} else if isPresent && column != columnPatientID && column != columnTumorID {
 			hasValues = true
 		}
 	}
 	if !hasValues {
-		j.result.addNote(name, "the file has no column of a case file besides its ids, and is not read; [columns] can name one")
+		j.result.addNote(name, "the file has no column of a case file besides its ids, and is not read; [columns] "+
+			"can name one")
 		return nil
 	}
 	j.lookups = append(j.lookups, file)
@@ -163,15 +165,18 @@ func (j *joinedTables) checkColumns() error {
 	for _, file := range slices.Concat(j.treatments, j.lookups) {
 		switch {
 		case !file.columns[columnPatientID]:
-			return fmt.Errorf(`%s lacks the column patient_id; [columns] can name several headings, as in "NHS_Number | PATIENTID"`,
+			return fmt.Errorf(`%s lacks the column patient_id; [columns] can name several headings, as in `+
+				`"NHS_Number | PATIENTID"`,
 				formatFileName(file.name))
 		case file.holdsTreatments() && file.columns != first.columns:
-			return fmt.Errorf("%s and %s both hold treatments, but in different columns; remove one, or give them one header",
+			return fmt.Errorf("%s and %s both hold treatments, but in different columns; remove one, or give them "+
+				"one header",
 				formatFileName(first.name), formatFileName(file.name))
 		}
 		file.columns[columnTumorID] = file.columns[columnTumorID] && first.columns[columnTumorID]
 	}
-	(&layout{unreadHeadings: slices.Compact(slices.Sorted(slices.Values(unreadHeadings)))}).reportUnreadHeadings(j.terms, j.result)
+	slices.Sort(unreadHeadings)
+	reportUnreadHeadings(slices.Compact(unreadHeadings), j.terms, j.result)
 	return nil
 }
 
@@ -193,7 +198,8 @@ func (j *joinedTables) readRecords(file *tableFile, addRecord func(int, *record)
 func isTumorColumn(column int) bool {
 	isReport := column >= firstDayColumn && (column-firstDayColumn)%dateCount == dateReport
 	return isReport || slices.Contains(
-		[]int{columnCancerType, columnMorphology, columnBehavior, columnStage, columnBiomarkers, columnOriginDay}, column)
+		[]int{columnCancerType, columnMorphology, columnBehavior, columnStage, columnBiomarkers, columnOriginDay},
+		column)
 }
 
 func (j *joinedTables) addLookupRow(file *tableFile, number int, values *record) {
@@ -228,7 +234,8 @@ func (j *joinedTables) addLookupRow(file *tableFile, number int, values *record)
 
 func (j *joinedTables) addTreatments() error {
 	// A patient whom a table of vital statuses lacks has an unknown one.
-	j.columns[columnVitalStatus] = j.columns[columnVitalStatus] || slices.ContainsFunc(j.lookups, (*tableFile).holdsDeaths)
+	j.columns[columnVitalStatus] = j.columns[columnVitalStatus] ||
+		slices.ContainsFunc(j.lookups, (*tableFile).holdsDeaths)
 	table := newCourseTable("", j.columns, min(j.expectedRowCount, cohort.MaxCourseCount), j.terms, j.result)
 	numberOffset := 0
 	for _, file := range j.treatments {
@@ -262,9 +269,10 @@ func (j *joinedTables) addTreatment(table *courseTable, number int, values *reco
 			continue
 		}
 		// The tumor of another diagnosis does not describe the treated one.
-		isOtherTumor := hasOwnDiagnosis && !file.columns[columnTumorID] && slices.ContainsFunc(row.cells, func(cell clinicalCell) bool {
-			return cell.column == columnCancerType && !canBeOneDiagnosis(cell.text, values[columnCancerType])
-		})
+		isOtherTumor := hasOwnDiagnosis && !file.columns[columnTumorID] &&
+			slices.ContainsFunc(row.cells, func(cell clinicalCell) bool {
+				return cell.column == columnCancerType && !canBeOneDiagnosis(cell.text, values[columnCancerType])
+			})
 		isAmbiguous = isAmbiguous || row.isAmbiguous || isOtherTumor
 		for _, cell := range row.cells {
 			if values[cell.column] == "" && (!isTumorColumn(cell.column) || !row.isAmbiguous && !isOtherTumor) {
@@ -293,7 +301,8 @@ func canBeOneDiagnosis(a, b string) bool {
 	return a == b || min(len(a), len(b)) == categoryLength && a[:categoryLength] == b[:categoryLength]
 }
 
-// checkAbsentPatients refuses a table of patients that lacks many treated ones, as it does if the ids are written differently.
+// checkAbsentPatients refuses a table of patients that lacks many treated ones, as it does if the ids are written
+// differently.
 func (j *joinedTables) checkAbsentPatients(file *tableFile) {
 	const minCount, maxPercent = 3, 5
 	if count := len(file.absentIDs); count >= minCount && 100*count > maxPercent*len(file.rowsByKey) {

@@ -36,7 +36,8 @@ func TestSACTSubmissionsJoinTheRegister(t *testing.T) {
 		"register.csv": "PATIENTID;VITALSTATUS;VITALSTATUSDATE\n1;D;2020-11-01\n2;A;2022-01-01\n3;D;2021-12-01\n4;A;2022-01-01\n",
 		"README.txt":   "",
 	}
-	mappingText := strings.Replace(readExampleMapping(t, "sact-mapping.toml"), "[dates]", "[dates]\ncutoff = 2022-01-01", 1)
+	mappingText := strings.Replace(readExampleMapping(t, "sact-mapping.toml"), "[dates]",
+		"[dates]\ncutoff = 2022-01-01", 1)
 	result, err := readFiles(t, files, "", mappingText)
 	require.NoError(t, getRefusal(result, err))
 	// Tablets bridge 101 days (2), a drug for the bladder is no next treatment (4), and the register lacks patient 5.
@@ -86,10 +87,12 @@ func TestTablesAreJoinedOnlyWhereTheirRowsAgree(t *testing.T) {
 		survivors += fmt.Sprintf("secret%d,\n", index)
 	}
 	for name, test := range map[string]struct{ tumors, patients, further, expected, refusal string }{
-		"a list of deaths":    {patients: "patient_id,death_day\nsecret0,320\n", expected: "-SF -SS -SS -SS -SS"},
-		"one absent patient":  {patients: strings.Replace(survivors, "secret0,\n", "", 1), expected: "-S- -SS -SS -SS -SS"},
-		"a repeated row":      {patients: survivors + "secret0,\n", expected: "-SS -SS -SS -SS -SS"},
-		"two tumors":          {tumors: allTumors + "secret0,COAD,IV,\n", patients: survivors, expected: "-SS -SS -SS -SS"},
+		"a list of deaths": {patients: "patient_id,death_day\nsecret0,320\n", expected: "-SF -SS -SS -SS -SS"},
+		"one absent patient": {patients: strings.Replace(survivors, "secret0,\n", "", 1),
+			expected: "-S- -SS -SS -SS -SS"},
+		"a repeated row": {patients: survivors + "secret0,\n", expected: "-SS -SS -SS -SS -SS"},
+		"two tumors": {tumors: allTumors + "secret0,COAD,IV,\n", patients: survivors,
+			expected: "-SS -SS -SS -SS"},
 		"other ids":           {patients: strings.ReplaceAll(survivors, "secret", "0"), refusal: "lacks 5 patients"},
 		"two deaths":          {patients: survivors + "secret0,320\nsecret0,400\n", refusal: "has another death_day"},
 		"no id":               {patients: "mrn,death_day\n1,2\n", refusal: "lacks the column patient_id"},

@@ -87,7 +87,8 @@ func (c *columnSet) checkComplete(terms *mapping.Mapping, unreadHeadings []strin
 	for _, column := range missingColumns {
 		missingNames = append(missingNames, strconv.Quote(listColumnNames(terms, column)[0]))
 	}
-	message := fmt.Sprintf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
+	message := fmt.Sprintf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, `+
+		`or "" for none`,
 		strings.Join(missingNames, ", "), expectedHeader)
 	return newHeaderError(message, missingColumns, unreadHeadings)
 }
@@ -115,7 +116,9 @@ func (l *layout) findFurtherDrugs(terms *mapping.Mapping) {
 // readsPosition reports whether the field at position is a column of the case file.
 func (l *layout) readsPosition(position int) bool {
 	return slices.Contains(l.positions[:], position) ||
-		slices.ContainsFunc(l.furtherPositions, func(positions [columnCount]int) bool { return slices.Contains(positions[:], position) })
+		slices.ContainsFunc(l.furtherPositions, func(positions [columnCount]int) bool {
+			return slices.Contains(positions[:], position)
+		})
 }
 
 // fillRecord sets values to the fields at positions. Absent trailing fields are empty.

@@ -25,7 +25,8 @@ func readOMOP(readRow func() ([]string, error), terms *mapping.Mapping, result *
 		return err
 	}
 	for _, table := range reader.AbsentTables {
-		result.addNote(table, "the database lacks the table "+table+", so a treatment that only it would hold is missing")
+		result.addNote(table, "the database lacks the table "+table+", so a treatment that only it would hold is "+
+			"missing")
 	}
 	if importer.untreatedCount > 0 {
 		result.addNote("export", formatCount(importer.untreatedCount, "patient")+" without an anticancer treatment")

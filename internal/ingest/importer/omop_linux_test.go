@@ -73,7 +73,8 @@ func TestOMOPDatabaseGivesItsCourses(t *testing.T) {
 		files = map[string]string{"cases.csv": runProgram(t, newClient("-f", omopQueryPath))}
 		result = require.Value(readFiles(t, files, "cases.csv", ""))
 		require.NoError(t, result.CheckImportable())
-		require.Equal(t, formatCoursesAndItems(result), string(require.Value(os.ReadFile("testdata/"+name+".expected.txt"))))
+		require.Equal(t, formatCoursesAndItems(result),
+			string(require.Value(os.ReadFile("testdata/"+name+".expected.txt"))))
 		require.Equal(t, strings.Contains(fmt.Sprint(result.Notes), "lacks the table episode"), name != "omop_account")
 	}
 	// Every treated patient is counted, or has a reason.
@@ -118,7 +119,8 @@ func formatOMOPStatements(patients []modelPatient) string {
 		"gemcitabine": 73, "irinotecan": 74, "sotorasib": 75,
 	}
 	var text strings.Builder
-	text.WriteString("BEGIN; TRUNCATE condition_occurrence, drug_exposure, measurement, observation, visit_occurrence, death, episode;")
+	text.WriteString("BEGIN; TRUNCATE condition_occurrence, drug_exposure, measurement, observation, " +
+		"visit_occurrence, death, episode;")
 	for _, p := range patients {
 		insertRow := func(table, values string, day int) {
 			fmt.Fprintf(&text, "INSERT INTO %s VALUES (%s, %s'%s');\n", table, p.id, values, formatModelDate(day))
@@ -159,7 +161,8 @@ func TestOMOPGivesTheCoursesOfTheCaseFile(t *testing.T) {
 		files := map[string]string{"cases.csv": runProgram(t, newClient("-f", omopQueryPath))}
 		result, err := readFiles(t, files, "cases.csv", "dates = {"+declaration+"}")
 		require.NoError(t, getRefusal(result, err))
-		requireEqualLines(t, name, listStoredCourses(result), listStoredCourses(readModel(t, "dates", patients, declaration)))
+		requireEqualLines(t, name, listStoredCourses(result), listStoredCourses(readModel(t, "dates", patients,
+			declaration)))
 	}
 	for seed := range uint64(6) {
 		patients, _ := generatePatients(rand.New(rand.NewPCG(seed, 0)))

@@ -54,7 +54,7 @@ func (r *Result) resolvePatientID(patientID string) string {
 
 // countPatients sets PatientCount, and reduces UncountedPatientIDs to the distinct ids without a course.
 func (r *Result) countPatients() {
-	hasCourse := make(map[string]bool, len(r.Courses))
+	hasCourse := make(map[string]bool, len(r.Courses)*2/3)
 	for index := range r.Courses {
 		if id := r.Courses[index].PatientID; index == 0 || id != r.Courses[index-1].PatientID {
 			hasCourse[id] = true

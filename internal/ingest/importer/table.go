@@ -36,6 +36,8 @@ type courseTable struct {
 	// courses holds the course of each row, and becomes Result.Courses without a copy.
 	rows    []tableRow
 	courses []cohort.Course
+	// administrations is the buffer of applyRegimens.
+	administrations []timeline.Administration
 }
 
 // rowSource is a file whose rows have numberOffset added to their numbers.

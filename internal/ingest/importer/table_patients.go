@@ -154,14 +154,14 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 // first. A site counts the first of them, and all lines above profile.MaxLine are stored as one.
 func sortCoursesOfOneLine(rows []datedRow) {
 	for line := 0; line <= profile.MaxLine && len(rows) > 1; line++ {
-		var slots []datedRow
-		for _, row := range rows {
-			if row.dropReason == "" && row.course.Line == line {
+		var slots []*datedRow
+		for index := range rows {
+			if row := &rows[index]; row.dropReason == "" && row.course.Line == line {
 				slots = append(slots, row)
 			}
 		}
-		getStart := func(row datedRow) int32 { return cmp.Or(row.start, timeline.NewDay(math.MaxInt32)).First }
-		compareRows := func(a, b datedRow) int {
+		getStart := func(row *datedRow) int32 { return cmp.Or(row.start, timeline.NewDay(math.MaxInt32)).First }
+		compareRows := func(a, b *datedRow) int {
 			return cmp.Or(cmp.Compare(a.statedLine, b.statedLine), cmp.Compare(getStart(a), getStart(b)))
 		}
 		if slices.IsSortedFunc(slots, compareRows) {

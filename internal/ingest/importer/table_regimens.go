@@ -16,7 +16,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 	slices.SortStableFunc(rows, func(a, b *datedRow) int {
 		return cmp.Or(cmp.Compare(a.start.First, b.start.First), cmp.Compare(a.number, b.number))
 	})
-	var administrations []timeline.Administration
+	administrations := t.administrations[:0]
 	var progressions []timeline.Assessment
 	for _, row := range rows {
 		line := int(row.statedLine)
@@ -40,6 +40,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 			progressions = append(progressions, timeline.Assessment{Date: timeline.NewDay(row.start.Last + 1), IsProgression: true})
 		}
 	}
+	t.administrations = administrations
 	regimens := timeline.DeriveRegimens(administrations, progressions)
 	regimenIndexes, rowsByRegimen := timeline.ListRegimenIndexes(regimens, len(administrations)), make([][]*datedRow, len(regimens))
 	for _, row := range rows {

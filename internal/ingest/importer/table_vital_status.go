@@ -26,7 +26,8 @@ func (t *courseTable) parseVitalStatus(row *tableRow, text string) {
 	}
 }
 
-// applyVitalStatus returns the death of the patient with rows, given the date in its death column, which can be unknown.
+// applyVitalStatus returns the death of the patient with rows, given the date in its death column, which can be
+// unknown.
 // isUndated is set if the patient has died, or may have, on an unknown day after lastContact.
 func (t *courseTable) applyVitalStatus(rows []datedRow, stated, lastContact timeline.Date) (
 	death timeline.Date, isUndated bool,
@@ -44,7 +45,8 @@ func (t *courseTable) applyVitalStatus(rows []datedRow, stated, lastContact time
 	addNote := func(reason string) { t.addCellNote(rows[0].tableRow, columnVitalStatus, reason) }
 	switch {
 	case stated.IsKnown && status == mapping.StatusAlive:
-		addNote("the patient is alive but has a date of death, so the patient counts as alive only until the last contact")
+		addNote("the patient is alive but has a date of death, so the patient counts as alive only until the last " +
+			"contact")
 		for index := range rows {
 			rows[index].followUp.Death = timeline.Date{}
 		}

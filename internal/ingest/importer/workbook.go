@@ -69,7 +69,7 @@ func readWorkbook(path string, files *inputFiles, terms *mapping.Mapping, result
 	if header.furtherPositions != nil {
 		return fmt.Errorf("[columns] has %s, which only a CSV file can have; save the sheet as one", numberPlaceholder)
 	}
-	header.reportUnreadHeadings(terms, result)
+	reportUnreadHeadings(header.unreadHeadings, terms, result)
 	reader := sheetReader{sheetLayout: header, book: book, table: newCourseTable("", header.columns, len(header.rows), terms, result), unnamedColumns: map[int]bool{}}
 	for index := range header.rows {
 		if err := reader.addSheetRow(&header.rows[index]); err != nil {

@@ -58,6 +58,8 @@ func FormatLocation(rowNumber int) string { return "row " + strconv.Itoa(rowNumb
 
 func (e *event) getLocation() string { return FormatLocation(e.rowNumber) }
 
+func (e event) isTreatment() bool { return e.drug != nil || e.meaning == mapping.MeaningTreatment }
+
 // chartBuilder sorts the events of one patient by what they state.
 type chartBuilder struct {
 	*Reader
@@ -73,7 +75,7 @@ type chartBuilder struct {
 
 func (r *Reader) buildChart(patientID string, events []event) *Chart {
 	chart := &Chart{PatientID: patientID, Location: events[0].getLocation()}
-	if !slices.ContainsFunc(events, func(e event) bool { return e.drug != nil || e.meaning == mapping.MeaningTreatment }) {
+	if !slices.ContainsFunc(events, event.isTreatment) {
 		return chart
 	}
 	b := &chartBuilder{Reader: r, Chart: chart, diagnosisCounts: map[*diagnosis]int{}}
@@ -89,7 +91,8 @@ func (r *Reader) buildChart(patientID string, events []event) *Chart {
 }
 
 func (b *chartBuilder) addUnresolved(item *review.Item, e *event) {
-	b.Unresolved = append(b.Unresolved, Unresolved{Item: item, RowNumber: e.rowNumber, RecordCount: max(e.recordCount, 1)})
+	added := Unresolved{Item: item, RowNumber: e.rowNumber, RecordCount: max(e.recordCount, 1)}
+	b.Unresolved = append(b.Unresolved, added)
 }
 
 func (b *chartBuilder) addLoss(item *review.Item, e *event) {
@@ -123,7 +126,7 @@ func (b *chartBuilder) addEvent(e *event) {
 		}
 	case e.table == tableDeath:
 		b.addDeath(e)
-	case e.drug != nil || e.meaning == mapping.MeaningTreatment:
+	case e.isTreatment():
 		b.treatments = append(b.treatments, e)
 		if e.table == tableDrug && e.drug.drugs != nil || e.table == tableEpisode {
 			b.LastContact = timeline.SelectLater(b.LastContact, e.last)
@@ -132,7 +135,8 @@ func (b *chartBuilder) addEvent(e *event) {
 		b.variants = append(b.variants, e)
 	case e.hasECOG:
 		b.PerformanceStatuses = append(b.PerformanceStatuses,
-			timeline.PerformanceStatus{Date: e.first, ECOG: e.ecog}, timeline.PerformanceStatus{Date: e.last, ECOG: e.ecog})
+			timeline.PerformanceStatus{Date: e.first, ECOG: e.ecog},
+			timeline.PerformanceStatus{Date: e.last, ECOG: e.ecog})
 	default:
 		b.addMeaning(e)
 	}

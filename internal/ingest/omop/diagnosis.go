@@ -74,7 +74,8 @@ func (r *Reader) applyDiagnosisRule(stated *record, result *fact) bool {
 func (r *Reader) resolveCode(text string) *diagnosis {
 	resolved := r.terms.ResolveICDCells(text, "")
 	code, _ := icd.Parse(text) // ResolveICDCells reports another text.
-	return &diagnosis{resolved.CancerType, resolved.Item, mapping.NewTerm(text), code, minorCodePattern.MatchString(text)}
+	return &diagnosis{resolved.CancerType, resolved.Item, mapping.NewTerm(text), code,
+		minorCodePattern.MatchString(text)}
 }
 
 // resolveName returns the diagnosis of a concept without an ICD code, or nil if nothing shows that it is a cancer.
@@ -142,7 +143,9 @@ func (d *diagnosis) isSameCancer(other *diagnosis, terms *vocabulary.Vocabulary)
 
 // selectDiagnosis returns the patient's cancer, or nil. isSingle is false for several, of which a drug can treat any.
 // recordCounts holds the number of records of each of diagnoses.
-func (r *Reader) selectDiagnosis(diagnoses []*diagnosis, recordCounts map[*diagnosis]int) (_ *diagnosis, isSingle bool) {
+func (r *Reader) selectDiagnosis(diagnoses []*diagnosis, recordCounts map[*diagnosis]int) (
+	_ *diagnosis, isSingle bool,
+) {
 	var morphologies []string
 	for _, listed := range diagnoses {
 		if listed.isMorphologyOnly() && !slices.Contains(morphologies, listed.code.Morphology) {
@@ -171,7 +174,8 @@ func (r *Reader) selectDiagnosis(diagnoses []*diagnosis, recordCounts map[*diagn
 			}
 			return selected, false
 		}
-		if other.cancerType != selected.cancerType && slices.Contains(terms.Lineage(other.cancerType), selected.cancerType) {
+		if other.cancerType != selected.cancerType &&
+			slices.Contains(terms.Lineage(other.cancerType), selected.cancerType) {
 			selected = other
 		}
 	}

@@ -39,7 +39,9 @@ var (
 
 // ingredientNames has the ingredients whose ATC class misleads. Ethinyl estradiol is mostly a contraceptive,
 // and trifluridine treats a cancer only together with tipiracil.
-var ingredientNames = map[string]string{"ethinyl estradiol": "", "trifluridine": "", "tipiracil": "trifluridine-tipiracil"}
+var ingredientNames = map[string]string{
+	"ethinyl estradiol": "", "trifluridine": "", "tipiracil": "trifluridine-tipiracil",
+}
 
 func (r *Reader) resolveDrugName(name string) *drugUse {
 	use := &drugUse{name: name, product: name}
@@ -81,8 +83,9 @@ func (r *Reader) interpretDrug(stated *record) *drugUse {
 	return use
 }
 
-// applySourceText returns the drugs of an exposure whose concept gives coded. An ETL can map a conjugate to its antibody,
-// so a text that names another drug overrides the concept. isIngredientOnly is set if the concept is no product.
+// applySourceText returns the drugs of an exposure whose concept gives coded. An ETL can map a conjugate to its
+// antibody, so a text that names another drug overrides the concept.
+// isIngredientOnly is set if the concept is no product.
 func (r *Reader) applySourceText(coded *drugUse, text string, isIngredientOnly bool) *drugUse {
 	written := r.resolveDrugName(text)
 	_, isMapped := mapping.Lookup(r.terms.Drugs, mapping.NewTerm(text))
@@ -90,9 +93,12 @@ func (r *Reader) applySourceText(coded *drugUse, text string, isIngredientOnly b
 		return slices.ContainsFunc(coded.drugs, func(given timeline.Drug) bool { return given.Key == name })
 	}
 	if written.items == nil {
-		namesCodedDrug := slices.ContainsFunc(written.drugs, func(given timeline.Drug) bool { return isCoded(given.Key) })
+		namesCodedDrug := slices.ContainsFunc(written.drugs, func(given timeline.Drug) bool {
+			return isCoded(given.Key)
+		})
 		// The text of a combination is repeated for each ingredient, and that of a product can be less exact.
-		if isMapped || !namesCodedDrug && len(written.drugs) == 1 && (isIngredientOnly || coded.drugs == nil || coded.items != nil) {
+		isConceptVague := isIngredientOnly || coded.drugs == nil || coded.items != nil
+		if isMapped || !namesCodedDrug && len(written.drugs) == 1 && isConceptVague {
 			return written
 		}
 		return coded
@@ -101,7 +107,8 @@ func (r *Reader) applySourceText(coded *drugUse, text string, isIngredientOnly b
 		return coded
 	}
 	mentioned := slices.DeleteFunc(drug.ParseNames(text), drug.Drug.IsSupportive)
-	if len(mentioned) > 0 && !slices.ContainsFunc(mentioned, func(other drug.Drug) bool { return isCoded(other.Name) }) {
+	mentionsCodedDrug := slices.ContainsFunc(mentioned, func(other drug.Drug) bool { return isCoded(other.Name) })
+	if len(mentioned) > 0 && !mentionsCodedDrug {
 		return written
 	}
 	coded.doubt = written.items[0]

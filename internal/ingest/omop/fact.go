@@ -108,7 +108,8 @@ var (
 	deathStatusPattern = lazyregexp.New(`(?i)^((contributory|immediate|underlying) )?cause of death$|^death diagnosis$`)
 )
 
-// applyQualifier removes what result states of a cancer unless the condition's status or the qualifier leaves it certain.
+// applyQualifier removes what result states of a cancer unless the condition's status or the qualifier leaves it
+// certain.
 func (r *Reader) applyQualifier(stated *record, result *fact) {
 	text := cmp.Or(stated.qualifier.name, stated.qualifierText)
 	if deathStatusPattern.MatchString(text) {
@@ -197,7 +198,8 @@ func (r *Reader) interpretTreatmentEpisode(object *record, result *fact) {
 	switch {
 	case name == "":
 		result.meaning = mapping.MeaningTreatment
-	case use.items == nil || strings.Contains(object.standard.class, "Regimen") || object.standard.class == "Ingredient":
+	case use.items == nil || strings.Contains(object.standard.class, "Regimen") ||
+		object.standard.class == "Ingredient":
 		result.drug = use
 	default:
 		r.applyStatement(object, result)

@@ -203,7 +203,8 @@ func (r *Reader) appendEvent(events []event, fields []string, rowNumber int) ([]
 		}
 		*date = timeline.ParseISODay(text)
 		if !date.IsKnown && text != "" && !remoteDatePattern.MatchString(text) {
-			return nil, fmt.Errorf("%.64q is not a date such as 2021-03-24; import the output of the query unchanged", text)
+			return nil, fmt.Errorf("%.64q is not a date such as 2021-03-24; import the output of the query unchanged",
+				text)
 		}
 	}
 	return append(events, added), nil

@@ -32,7 +32,8 @@ var (
 	affirmedSpreadPattern = lazyregexp.New(`(?i)^(\+|1(\.0*)?|(stage[ -]?)?IV[A-C]?\d?|stage[ -]?4[A-C]?\d?)$`)
 	stageFourPattern      = lazyregexp.New(`(?i)^4([A-C]\d?|\.0*)?$`)
 	// dismissedSpreadPattern matches the values that deny a metastasis, doubt it or state that it was not assessed.
-	dismissedSpreadPattern = lazyregexp.New(`(?i)^(-|n|neg|n/a|ruled out|possible|not (identified|seen|applicable|assessed)|` +
+	dismissedSpreadPattern = lazyregexp.New(`(?i)^(-|n|neg|n/a|ruled out|possible|` +
+		`not (identified|seen|applicable|assessed)|` +
 		`no evidence of (disease|metastas[ei]s))$|^(unknown|indeterminate|equivocal|suspected)`)
 )
 
@@ -55,7 +56,8 @@ func (c *concept) getSpread() (meaning mapping.Meaning, stage string) {
 	case isModifier && category != nil:
 		return mapping.MeaningHarmless, ""
 	case c.hasTrait("nodal"), c.hasCategories("C77", "C77"),
-		isModifier && c.class == "Metastasis" && regionalPattern.MatchString(c.name) && !distantPattern.MatchString(c.name):
+		isModifier && c.class == "Metastasis" && regionalPattern.MatchString(c.name) &&
+			!distantPattern.MatchString(c.name):
 		return mapping.MeaningNodal, ""
 	case c.hasTrait("metastasis"), c.hasCategories("C78", "C79"), isModifier && c.class == "Metastasis":
 		return mapping.MeaningMetastasis, ""
@@ -83,7 +85,8 @@ func applySpreadRule(stated *record, result *fact) bool {
 	meaning, stage := named.getSpread()
 	valueMeaning, valueStage := stated.value.getSpread()
 	switch {
-	case meaning == "" && valueMeaning != "" && stated.value.vocabulary == modifierVocabulary && stated.value.class != "Metastasis":
+	case meaning == "" && valueMeaning != "" && stated.value.vocabulary == modifierVocabulary &&
+		stated.value.class != "Metastasis":
 		meaning, stage = valueMeaning, valueStage // A TNM category or a stage group answers a staging question.
 	case meaning == "" && m1Pattern.MatchString(stated.value.name):
 		meaning = mapping.MeaningMetastasis
@@ -105,7 +108,8 @@ func applySpreadRule(stated *record, result *fact) bool {
 }
 
 func isDismissed(value string) bool {
-	return negativePattern.MatchString(value) || m0Pattern.MatchString(value) || dismissedSpreadPattern.MatchString(value)
+	return negativePattern.MatchString(value) || m0Pattern.MatchString(value) ||
+		dismissedSpreadPattern.MatchString(value)
 }
 
 // affirmsSpread reports whether the value of stated affirms or repeats named, which has stage.
@@ -115,10 +119,12 @@ func affirmsSpread(stated *record, named *concept, stage string) bool {
 		return positivePattern.MatchString(value) || err == nil && valueStage == stage
 	}
 	const minRepeatedLength = 4
-	return positivePattern.MatchString(value) || affirmedSpreadPattern.MatchString(value) || m1Pattern.MatchString(value) ||
+	return positivePattern.MatchString(value) || affirmedSpreadPattern.MatchString(value) ||
+		m1Pattern.MatchString(value) ||
 		stage != "" && stageFourPattern.MatchString(value) ||
 		slices.Contains([]string{mapping.Fold(stated.source.code), mapping.Fold(named.code)}, mapping.Fold(value)) ||
-		len(value) >= minRepeatedLength && strings.Contains(strings.ToLower(" "+named.name+" "), strings.ToLower(" "+value+" "))
+		len(value) >= minRepeatedLength &&
+			strings.Contains(strings.ToLower(" "+named.name+" "), strings.ToLower(" "+value+" "))
 }
 
 // applyStageValue reads the answer to a staging question, which is a stage group or an M category.

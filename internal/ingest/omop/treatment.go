@@ -50,7 +50,8 @@ func (b *chartBuilder) addTreatments() {
 				if e.table != tableEpisode {
 					end = cmp.Or(a.End, a.Start)
 				}
-				return a.Start.IsAtOrBefore(date.AddDays(maxRecordDistance)) && date.IsAtOrBefore(end.AddDays(maxRecordDistance))
+				return a.Start.IsAtOrBefore(date.AddDays(maxRecordDistance)) &&
+					date.IsAtOrBefore(end.AddDays(maxRecordDistance))
 			})
 		}
 		switch {
