@@ -44,7 +44,7 @@ On the same trials and among the therapies with 5 courses, the rule for small ro
 
 ## Method 5
 
-Testers then found small rows that [displaced](bugs/bug-small-rows-displace-standard.md) or [vetoed](bugs/bug-small-row-vetoes-standard.md) a standard. [The manual](../docs/method.md#small-rows) has the rules that followed.
+Testers then found small rows that [displaced](bugs/bug-small-rows-displace-standard.md) or [vetoed](bugs/bug-small-row-vetoes-standard.md) a standard. [The manual](../docs/query-method.md#small-rows) has the rules that followed.
 They also raised the escalations where many rare regimens stand beside a standard. These regimes have 20 sites, 3 common therapies and 9 of about 15 courses, in 500 or 1,000 trials.
 x is a rare row's probability of being 2 points ahead of the best row with ten times its courses.
 
