@@ -124,7 +124,8 @@ func (a *analysis) couldChange(action recovery, z float64) bool {
 func (a *analysis) couldChangeRules(s *shift) bool {
 	relevant := newTherapySet(a.members)
 	for therapy := range a.rules.eligible.all() {
-		relevant.addIf(therapy, a.getSupport(therapy) >= float64(minUsageShare*a.eligibleSupport) && a.getSupport(therapy) > 0)
+		support := a.getSupport(therapy)
+		relevant.addIf(therapy, support > 0 && support >= float64(minUsageShare*a.eligibleSupport))
 	}
 	for _, moved := range [...]*shift{s, s.negate()} {
 		r := newRules(a.inputs, a.pool, moved)
@@ -132,10 +133,12 @@ func (a *analysis) couldChangeRules(s *shift) bool {
 		for therapy := range a.rules.rankable.all() {
 			changed.addIf(therapy, r.companions[therapy] != a.rules.companions[therapy])
 		}
-		if changed&relevant != 0 || r.eligible != a.rules.eligible || (r.mostlyAltered == 0) != (a.rules.mostlyAltered == 0) {
+		if changed&relevant != 0 || r.eligible != a.rules.eligible ||
+			(r.mostlyAltered == 0) != (a.rules.mostlyAltered == 0) {
 			return true
 		}
-		if a.top >= 0 && (a.findBetterRival(r.rivals, moved) >= 0) != (a.findBetterRival(a.rules.rivals, &shift{}) >= 0) {
+		if a.top >= 0 &&
+			(a.findBetterRival(r.rivals, moved) >= 0) != (a.findBetterRival(a.rules.rivals, &shift{}) >= 0) {
 			return true
 		}
 	}

@@ -54,7 +54,8 @@ func drawInputs(siteCount, therapyCount, maxCourseCount int) *Inputs {
 			case siteIndex%33 == 32:
 				*site = evidence.SiteResult{Bound: int32(courseCount), CanReply: true}
 			case courseCount >= evidence.MinPatientCount:
-				site.Reply = evidence.Reply{State: evidence.Included, Packet: drawPacket(courseCount, therapyCount, random)}
+				site.Reply = evidence.Reply{State: evidence.Included,
+					Packet: drawPacket(courseCount, therapyCount, random)}
 			}
 		}
 	}

@@ -63,7 +63,8 @@ func newColumn(inputs *Inputs) column {
 // addPacket adds the counts of therapies. The packets of one site are added consecutively.
 func (c column) addPacket(packet *evidence.Packet, therapies therapySet, siteIndex int) {
 	releaseID := binary.BigEndian.Uint64(packet.ReleaseID[:])
-	// A life table has the id of the release of alive_12m. With one offset, the difference of both rates would have none.
+	// A life table has the id of the release of alive_12m.
+	// With one offset, the difference of both rates would have none.
 	if hasLifeTable(packet) {
 		releaseID = binary.BigEndian.Uint64(packet.ReleaseID[8:])
 	}

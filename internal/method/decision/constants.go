@@ -54,7 +54,8 @@ const (
 	// An option precedes or follows the others if the patients with the findings put it ahead or behind by orderZ.
 	orderZ = 1.96
 	// A therapy reaches a line if its share there is minReachRatio of that in all possible lines. A leader that is not
-	// targeted must reach minLineReach of the courses, and minStageReach of those in a profile without a cancer type or stage.
+	// targeted must reach minLineReach of the courses, and minStageReach of those
+	// in a profile without a cancer type or stage.
 	minReachRatio = 0.2
 	minLineReach  = 0.9
 	minStageReach = 0.75
@@ -77,10 +78,12 @@ const (
 	// Below rareSiteCount sites with the findings, any unsent holder could change the result.
 	rareSiteCount = 10
 
-	// offsetZ is the deviation of a rate's offset in sampling deviations, which are limited to maxOffsetCourses outcomes.
+	// offsetZ is the deviation of a rate's offset in sampling deviations,
+	// which are limited to maxOffsetCourses outcomes.
 	offsetZ          = 1.25
 	maxOffsetCourses = 10
-	// countOnlyOffsetZ replaces offsetZ below minRateCourses, where one outcome weighs most and no display shows the rate.
+	// countOnlyOffsetZ replaces offsetZ below minRateCourses, where one outcome
+	// weighs most and no display shows the rate.
 	countOnlyOffsetZ = 2.5
 	// curveOffsetRatio scales the further offset of the points at 3 and 12 months.
 	curveOffsetRatio = 0.7

@@ -22,8 +22,10 @@ func setLate(inputs *Inputs, siteIndex int, bounds ...int32) {
 func assertEscalation(t *testing.T, inputs *Inputs, shouldWait bool, reasons ...string) {
 	t.Helper()
 	d := Decide(inputs)
-	if m := &d.Members; !slices.Equal(m.Reasons, reasons) || m.HasFigures() || len(m.Options) > 0 || d.ShouldWait != shouldWait {
-		t.Errorf("reasons %v, options %v and ShouldWait %v, expected %v, no figures and %v", m.Reasons, m.Options, d.ShouldWait, reasons, shouldWait)
+	if m := &d.Members; !slices.Equal(m.Reasons, reasons) || m.HasFigures() || len(m.Options) > 0 ||
+		d.ShouldWait != shouldWait {
+		t.Errorf("reasons %v, options %v and ShouldWait %v, expected %v, no figures and %v", m.Reasons, m.Options,
+			d.ShouldWait, reasons, shouldWait)
 	}
 	if IsCoveragePending(inputs) && !d.ShouldWait {
 		t.Error("a coverage is pending, but ShouldWait is false")
@@ -69,7 +71,8 @@ func TestBorrowedStratumBelowItsCoverageIsOmittedOpenly(t *testing.T) {
 	setLate(inputs, 0, 33, 0, 0, 1000)
 	d := Decide(inputs)
 	m := &d.Members
-	if !m.MissingCouldChangeTop || !hasWarning(m, WarningBorrowedOmitted) || m.Strata[borrowedIndex].IsUsed || !d.ShouldWait {
+	if !m.MissingCouldChangeTop || !hasWarning(m, WarningBorrowedOmitted) || m.Strata[borrowedIndex].IsUsed ||
+		!d.ShouldWait {
 		t.Errorf("advice %+v and members %+v", d.Advice, m)
 	}
 	if row := m.Ranking[0]; row.InLine.PatientCount != row.WithFinding.PatientCount {
@@ -115,11 +118,13 @@ func TestOtherEndpointGivesOnlyFigures(t *testing.T) {
 	setPackets(inputs, otherIndex, repeatSite(testSiteCount, outcomes{{1, 9}, {9, 1}, {}})...)
 	m := decide(t, inputs)
 	assertVerdict(t, m, []string{"a"}, []string{"a", "b", "c"})
-	if other := m.Ranking[0].OtherEndpoints; len(other) != 1 || other[0].Endpoint != profile.EndpointAlive || other[0].Upper > 0.4 {
+	other := m.Ranking[0].OtherEndpoints
+	if len(other) != 1 || other[0].Endpoint != profile.EndpointAlive || other[0].Upper > 0.4 {
 		t.Errorf("other_endpoints %+v", other)
 	}
 	inputs.Strata[otherIndex].Sites[0] = evidence.SiteResult{Bound: 100, CanReply: true}
-	if d := Decide(inputs); d.Members.Ranking[0].OtherEndpoints != nil || d.ShouldWait || d.Members.MissingCouldChangeTop {
+	d := Decide(inputs)
+	if d.Members.Ranking[0].OtherEndpoints != nil || d.ShouldWait || d.Members.MissingCouldChangeTop {
 		t.Errorf("below its coverage: advice %+v and members %+v", d.Advice, d.Members)
 	}
 }

@@ -4,7 +4,8 @@
 //
 // Decide works in five steps, each of which reads only the earlier ones.
 //
-//  1. A tally applies the coverage rules, to the strata with the patient's findings and to the borrowed ones separately.
+//  1. A tally applies the coverage rules, to the strata with the patient's
+//     findings and to the borrowed ones separately.
 //  2. A pool sums the packets into integers.
 //  3. The rules say, from counts of courses alone, which therapies can be compared and suggested.
 //  4. An analysis fits the model of package hazard, and a judge tests each common therapy against the others.
@@ -65,7 +66,8 @@ func newEscalation(inputs *Inputs, t *tally) Members {
 	return Members{
 		Status: StatusInsufficientEvidence, Message: EscalationMessage, Separation: SeparationNone,
 		LeadingSet: []string{}, Options: []string{}, Ranking: []Row{}, Unranked: []Row{}, Withheld: []string{},
-		ReversalPossible: []string{}, NotMatched: append([]string{}, inputs.NotMatched...), Notes: []string{omissionNote},
+		ReversalPossible: []string{}, NotMatched: append([]string{}, inputs.NotMatched...),
+		Notes: []string{omissionNote},
 		Coverage: Coverage{
 			Site: t.computeSiteCoverage(), Evidence: t.finding.computeCoverage(0),
 			RequiredSite: evidence.RequiredSiteCoverage, RequiredEvidence: evidence.RequiredEvidenceCoverage,
@@ -186,7 +188,8 @@ func summarizeStrata(inputs *Inputs, t *tally, hasFigures bool) []StratumSummary
 }
 
 func newEndpointGroup(inputs *Inputs, endpoint profile.Endpoint) *group {
-	g := newGroup(inputs, func(s *Stratum) bool { return s.Role == profile.RoleOtherEndpoint && s.Endpoint == endpoint })
+	g := newGroup(inputs,
+		func(s *Stratum) bool { return s.Role == profile.RoleOtherEndpoint && s.Endpoint == endpoint })
 	return &g
 }
 

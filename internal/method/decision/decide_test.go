@@ -45,7 +45,8 @@ const (
 func addStratum(inputs *Inputs, role profile.Role, line int) *Stratum {
 	sites := make([]evidence.SiteResult, testSiteCount)
 	for index := range sites {
-		sites[index] = evidence.SiteResult{Name: fmt.Sprintf("s%02d", index), Reply: evidence.Reply{State: evidence.Abstained}}
+		sites[index] = evidence.SiteResult{Name: fmt.Sprintf("s%02d", index),
+			Reply: evidence.Reply{State: evidence.Abstained}}
 	}
 	inputs.Strata = append(inputs.Strata, Stratum{Role: role, Line: line, Endpoint: inputs.Endpoint, Sites: sites})
 	return &inputs.Strata[len(inputs.Strata)-1]
@@ -54,7 +55,8 @@ func addStratum(inputs *Inputs, role profile.Role, line int) *Stratum {
 // setPackets gives the first sites of a stratum one packet each.
 func setPackets(inputs *Inputs, stratumIndex int, sites ...outcomes) {
 	for siteIndex, counts := range sites {
-		packet := evidence.Packet{EvidenceVersion: 1, ReleaseID: evidence.ReleaseID{byte(stratumIndex), byte(siteIndex), 1}}
+		packet := evidence.Packet{EvidenceVersion: 1,
+			ReleaseID: evidence.ReleaseID{byte(stratumIndex), byte(siteIndex), 1}}
 		for _, count := range counts {
 			packet.Responders = append(packet.Responders, count[0])
 			packet.NonResponders = append(packet.NonResponders, count[1])
@@ -79,7 +81,8 @@ func decide(t *testing.T, inputs *Inputs) *Members {
 func assertVerdict(t *testing.T, m *Members, leadingSet, options []string) {
 	t.Helper()
 	if !slices.Equal(m.LeadingSet, leadingSet) || !slices.Equal(m.Options, options) {
-		t.Errorf("leading_set %v and options %v, expected %v and %v: %s", m.LeadingSet, m.Options, leadingSet, options, m.Headline)
+		t.Errorf("leading_set %v and options %v, expected %v and %v: %s", m.LeadingSet, m.Options, leadingSet,
+			options, m.Headline)
 	}
 	if isSuggestion := m.Status == StatusSuggestion; isSuggestion != (len(leadingSet) > 0) {
 		t.Errorf("status %s with the leading_set %v", m.Status, leadingSet)
@@ -94,7 +97,8 @@ func TestRowWithoutFailuresBeatsOneWithHalf(t *testing.T) {
 
 func TestRareVariantListsItsBestTherapyFirstAgainstTheLine(t *testing.T) {
 	inputs := newInputs(standingEligible, standingEligible, standingTargeted)
-	setPackets(inputs, ownIndex, outcomes{{0, 1}, {3, 0}, {}}, outcomes{{0, 1}, {3, 0}, {}}, outcomes{{0, 1}, {2, 0}, {}})
+	setPackets(inputs, ownIndex, outcomes{{0, 1}, {3, 0}, {}}, outcomes{{0, 1}, {3, 0}, {}},
+		outcomes{{0, 1}, {2, 0}, {}})
 	setPackets(inputs, borrowedIndex, repeatSite(testSiteCount, outcomes{{30, 20}, {20, 30}, {}})...)
 	assertVerdict(t, decide(t, inputs), nil, []string{"b", "a"})
 	inputs.Therapies[2].Standing = standingOffTarget
@@ -129,7 +133,8 @@ func TestEachEndpointPrefersSuccesses(t *testing.T) {
 		m := decide(t, inputs)
 		assertVerdict(t, m, []string{"a"}, []string{"a", "b", "c"})
 		if m.Separation != SeparationClear || m.LeadingProbability != 0.95 || m.Message != m.Headline {
-			t.Errorf("%s: separation %s, leading_probability %v, message %q", endpoint, m.Separation, m.LeadingProbability, m.Message)
+			t.Errorf("%s: separation %s, leading_probability %v, message %q", endpoint, m.Separation,
+				m.LeadingProbability, m.Message)
 		}
 	}
 }
@@ -188,10 +193,13 @@ func TestClinicalRulesCancelASuggestion(t *testing.T) {
 		options  []string
 		headline string
 	}{
-		"objection": {func(s []Therapy) { s[0].Objection = "X" }, []string{"b", "c"}, "a did better than the usual alternatives, but X;"},
+		"objection": {func(s []Therapy) { s[0].Objection = "X" }, []string{"b", "c"},
+			"a did better than the usual alternatives, but X;"},
 		"condition": {func(s []Therapy) { s[0].UnconfirmedFinding = "X" }, []string{"a", "b", "c"}, "but needs X,"},
-		"add-on":    {func(s []Therapy) { s[0].IsAddOn = true }, []string{"b", "c"}, "No therapy is shown to be better"},
-		"targeted":  {func(s []Therapy) { s[2].Standing = standingTargeted }, []string{"c", "a", "b"}, "No therapy is shown to be better"},
+		"add-on": {func(s []Therapy) { s[0].IsAddOn = true }, []string{"b", "c"},
+			"No therapy is shown to be better"},
+		"targeted": {func(s []Therapy) { s[2].Standing = standingTargeted }, []string{"c", "a", "b"},
+			"No therapy is shown to be better"},
 		"required": {
 			func(s []Therapy) { s[2] = Therapy{Name: "c", Standing: "other_variant", RequiredFor: "X"} },
 			[]string{"a", "b"}, "X calls for c, which these records cannot assess",
@@ -230,7 +238,8 @@ func TestUnstatedTargetCancelsASuggestion(t *testing.T) {
 	inputs := newInputs(standingEligible, standingEligible, standingOffTarget)
 	inputs.Therapies[2].UnstatedFinding = "X"
 	setPackets(inputs, ownIndex, repeatSite(testSiteCount, outcomes{{7, 3}, {3, 7}, {10, 0}})...)
-	if m := decide(t, inputs); len(m.LeadingSet) > 0 || !strings.Contains(m.Headline, "enter the result for its target X") {
+	if m := decide(t, inputs); len(m.LeadingSet) > 0 ||
+		!strings.Contains(m.Headline, "enter the result for its target X") {
 		t.Errorf("with a better rival: %s", m.Headline)
 	}
 	setPackets(inputs, ownIndex, repeatSite(testSiteCount, outcomes{{7, 3}, {3, 7}, {}})...)
@@ -249,7 +258,8 @@ func TestClassesOfOneRegimenLeadTogether(t *testing.T) {
 	setPackets(inputs, ownIndex, repeatSite(testSiteCount, outcomes{{8, 2}, {8, 2}, {4, 6}})...)
 	for _, packet := range evidence.ListPackets(inputs.Strata[ownIndex].Sites) {
 		packet.CombinationCourses = []int32{10, 10, 0}
-		packet.Partners = []evidence.Partner{{Therapy: 0, Partner: 1, CourseCount: 10}, {Therapy: 1, Partner: 0, CourseCount: 10}}
+		packet.Partners = []evidence.Partner{{Therapy: 0, Partner: 1, CourseCount: 10},
+			{Therapy: 1, Partner: 0, CourseCount: 10}}
 	}
 	m := decide(t, inputs)
 	assertVerdict(t, m, []string{"a", "b"}, []string{"a", "b", "c"})
@@ -264,7 +274,8 @@ func TestClassesOfOneRegimenLeadTogether(t *testing.T) {
 	inputs.Therapies[1].Standing = standingFailed
 	m = decide(t, inputs)
 	assertVerdict(t, m, nil, []string{"c"})
-	if row := m.Unranked[1]; row.Reason != ReasonPartnerNotRanked || !strings.HasPrefix(row.Note, "a was most often given with b") {
+	row := m.Unranked[1]
+	if row.Reason != ReasonPartnerNotRanked || !strings.HasPrefix(row.Note, "a was most often given with b") {
 		t.Errorf("row %+v", row)
 	}
 }
@@ -293,7 +304,8 @@ func TestOpenStageNeedsComparisonsWithinStages(t *testing.T) {
 
 func TestNoiseAloneGivesNoRow(t *testing.T) {
 	inputs := newInputs(standingEligible, standingEligible)
-	setPackets(inputs, ownIndex, slices.Repeat([]outcomes{{{20, 20}, {3, 1}}, {{20, 20}, {-1, -1}}}, testSiteCount/2)...)
+	setPackets(inputs, ownIndex,
+		slices.Repeat([]outcomes{{{20, 20}, {3, 1}}, {{20, 20}, {-1, -1}}}, testSiteCount/2)...)
 	for _, packet := range evidence.ListPackets(inputs.Strata[ownIndex].Sites) {
 		packet.NoiseVariance = 4
 	}
@@ -325,7 +337,8 @@ func TestFrozenMembers(t *testing.T) {
 			inputs.Endpoint = endpoint
 			p := newPool(inputs, true)
 			fit := newAnalysis(inputs, newTally(inputs), p).model.pooledFit
-			if err := json.NewEncoder(digest).Encode([]any{decide(t, inputs), fit.GetMean(0), fit.GetMean(1)}); err != nil {
+			if err := json.NewEncoder(digest).Encode([]any{decide(t, inputs), fit.GetMean(0), fit.GetMean(1)}); err !=
+				nil {
 				t.Fatal(err)
 			}
 		}

@@ -91,12 +91,13 @@ func newFigures(counts *therapyCounts, variate float64) Figures {
 	return f
 }
 
-// findVariateIndex returns the index of the variate of therapy in the column. Therapies with exactly the same courses share one,
-// or their average would have less offset.
+// findVariateIndex returns the index of the variate of therapy in the column.
+// Therapies with exactly the same courses share one, or their average would have less offset.
 func (c column) findVariateIndex(therapy int) int {
 	counts := &c[therapy]
 	for other := range min(therapy, len(counts.partnerCounts)) {
-		if count := counts.exactCount; count > 0 && c[other].exactCount == count && counts.partnerCounts[other] == count {
+		count := counts.exactCount
+		if count > 0 && c[other].exactCount == count && counts.partnerCounts[other] == count {
 			return other
 		}
 	}

@@ -31,8 +31,10 @@ func TestRatesAreObservedAndIntervalsCover(t *testing.T) {
 					t.Fatalf("count_only is %v for %d courses", f.IsCountOnly, courseCount)
 				}
 			}
-			if coveredCount < 0.93*trialCount || courseCount >= minRateCourses && math.Abs(rateSum/trialCount-rate) > 0.01 {
-				t.Errorf("%d courses at %v: mean rate %v, and %v covered", courseCount, rate, rateSum/trialCount, coveredCount/trialCount)
+			if coveredCount < 0.93*trialCount ||
+				courseCount >= minRateCourses && math.Abs(rateSum/trialCount-rate) > 0.01 {
+				t.Errorf("%d courses at %v: mean rate %v, and %v covered", courseCount, rate, rateSum/trialCount,
+					coveredCount/trialCount)
 			}
 		}
 	}

@@ -42,7 +42,8 @@ type Therapy struct {
 	Drugs []string `json:"drugs,omitempty"`
 	// Standing is the value of an eligibility.Standing.
 	Standing string `json:"standing"`
-	// IsTargetShared reports that the therapy is targeted for a finding that the borrowed strata match too, such as a receptor.
+	// IsTargetShared reports that the therapy is targeted for a finding that the
+	// borrowed strata match too, such as a receptor.
 	IsTargetShared bool `json:"target_shared,omitempty"`
 	// NeedsMatch forbids borrowing: the rules allow the therapy only on the results of patients with the findings.
 	NeedsMatch bool `json:"needs_match,omitempty"`

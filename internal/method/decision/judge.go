@@ -81,7 +81,9 @@ func (j *judge) computeScore(therapy int) float64 {
 		return math.Inf(-1)
 	case j.rules.specific.contains(therapy):
 		return j.testPooled(therapy, j.targetedZ, maxHazardRatio)
-	case j.rules.targeted != 0 && !j.rules.targeted.contains(therapy), !j.inputs.HasCancerType, !j.pool.reachesPatient(therapy, j.shift):
+	case j.rules.targeted != 0 && !j.rules.targeted.contains(therapy):
+		return math.Inf(-1)
+	case !j.inputs.HasCancerType || !j.pool.reachesPatient(therapy, j.shift):
 		return math.Inf(-1)
 	}
 	if margin := j.testFindings(therapy); margin > 0 {

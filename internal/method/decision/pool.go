@@ -13,7 +13,8 @@ type pool struct {
 	finding, line column
 	// own counts the courses with the findings in the patient's line.
 	own []courseCounts
-	// siteCount counts the sites with a packet in any of the strata, and binarySiteCount those with one without a life table.
+	// siteCount counts the sites with a packet in any of the strata, and
+	// binarySiteCount those with one without a life table.
 	siteCount, binarySiteCount int
 	borrowable                 therapySet
 	maxNoiseVariance           int32
@@ -23,7 +24,8 @@ type pool struct {
 	isMixed bool
 	// spreads says how each therapy's courses spread over those hidden strata.
 	spreads []spread
-	// patientCount sums the packets with the findings. The other two sum those with a bit in Excluded and MostlyAltered.
+	// patientCount sums the packets with the findings.
+	// The other two sum those with a bit in Excluded and MostlyAltered.
 	patientCount                                 int64
 	excludingPatientCounts, alteredPatientCounts []int64
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // A profile without a line or a stage does not say which of them the patient has. A therapy that is given in only some
-// can be the best there and no option for this patient. Its reach is the share of the courses in whose strata it is given.
+// can be the best there and no option for this patient.
+// Its reach is the share of the courses in whose strata it is given.
 
 // reachesPatient reports whether therapy is given in nearly all lines and stages that the profile leaves open.
 func (p *pool) reachesPatient(therapy int, s *shift) bool {
@@ -23,7 +24,8 @@ func (p *pool) reachesLines(therapy int, s *shift) bool {
 	minShare := float64(minReachRatio*float64(therapyCount)) / float64(max(totalCount, 1))
 	for index := range p.strata {
 		counts := p.strata[index].courseCounts
-		if lineCount := max(sum(counts), 0); lineCount == totalCount || s.exceeds(counts[therapy], lineCount, minShare) {
+		lineCount := max(sum(counts), 0)
+		if lineCount == totalCount || s.exceeds(counts[therapy], lineCount, minShare) {
 			reachedCount += lineCount
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // findShown returns the therapies that have a column.
 func (p *pool) findShown(inputs *Inputs) (shown therapySet) {
 	for therapy := range inputs.Therapies {
-		shown.addIf(therapy, p.line[therapy].hasFigures() || showsFindings(inputs, therapy) && p.finding[therapy].hasFigures())
+		hasFindingColumn := showsFindings(inputs, therapy) && p.finding[therapy].hasFigures()
+		shown.addIf(therapy, hasFindingColumn || p.line[therapy].hasFigures())
 	}
 	return shown
 }

@@ -10,7 +10,8 @@ import (
 type rules struct {
 	// eligible holds the therapies that suit the patient, and rankable those of them whose regimens do too.
 	eligible, rankable therapySet
-	// targeted holds those that are given for a finding, and specific those of them whose finding the borrowed strata lack.
+	// targeted holds those that are given for a finding, and specific those of
+	// them whose finding the borrowed strata lack.
 	targeted, specific therapySet
 	// objected holds the rankable therapies whose Objection holds, and conditional those with an UnconfirmedFinding.
 	objected, conditional therapySet
@@ -47,7 +48,8 @@ func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
 			alteredCount := p.alteredPatientCounts[index]
 			sitesAgree := shift.exceeds(alteredCount, p.excludingPatientCounts[index], minAlteredAgreement)
 			r.mostlyAltered.addIf(index, sitesAgree && shift.exceeds(alteredCount, p.patientCount, minAlteredShare))
-			r.rivals.addIf(index, isOffTarget && !isMajority && shift.exceeds(courseCount, p.patientCount, minRivalShare))
+			isFrequent := shift.exceeds(courseCount, p.patientCount, minRivalShare)
+			r.rivals.addIf(index, isOffTarget && !isMajority && isFrequent)
 		}
 	}
 	// Barring one therapy can bar those that were given with it.
@@ -58,7 +60,8 @@ func newRules(inputs *Inputs, p *pool, shift *shift) *rules {
 		for index := range previous.all() {
 			usable := previous | backbones | inputs.findTherapies(inputs.Therapies[index].ContinuedPartners)
 			isLoneAddOn := inputs.Therapies[index].IsAddOn && r.companions[index] == 0
-			hasUsableRegimen := r.companions[index]&^usable == 0 && !hasMostPartners(p.getPractice(index), ^usable, shift)
+			hasUsableRegimen := r.companions[index]&^usable == 0 &&
+				!hasMostPartners(p.getPractice(index), ^usable, shift)
 			r.rankable.addIf(index, !isLoneAddOn && hasUsableRegimen)
 		}
 	}
@@ -118,7 +121,8 @@ func hasObjection(therapy *Therapy, counts *therapyCounts, shift *shift) bool {
 // If partners contains therapy, every other drug is a partner.
 func boundPartnerCourses(packet *evidence.Packet, therapy int, partners therapySet) int64 {
 	var partnerCount int64
-	// Without any combination, the site may record one row for each class. A regimen is then two courses of one patient.
+	// Without any combination, the site may record one row for each class.
+	// A regimen is then two courses of one patient.
 	if !slices.ContainsFunc(packet.CombinationCourses, func(count int32) bool { return count > 0 }) {
 		surplusCount := -int64(packet.PatientCount)
 		for other := range packet.Responders {

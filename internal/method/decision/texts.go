@@ -69,7 +69,8 @@ func (a *analysis) formatHeadline(m *Members) string {
 	}
 	scarce := a.rules.specific & a.rules.rankable &^ a.rules.objected
 	if scarce != 0 && scarce&newTherapySet(a.options) == 0 && a.unmetRequirement < 0 {
-		headline += "; too few comparable patients received the targeted " + a.inputs.joinNames(slices.Collect(scarce.all()))
+		headline += "; too few comparable patients received the targeted " +
+			a.inputs.joinNames(slices.Collect(scarce.all()))
 	}
 	if m.MissingCouldChangeTop {
 		headline += "; counts that sites did not send could change this"
@@ -90,7 +91,8 @@ func (a *analysis) describeSuggestion(m *Members) string {
 	} else {
 		text += " is suggested"
 	}
-	text += ": it is at least " + probability + " likely to have done better than the usual alternatives in comparable patients"
+	text += ": it is at least " + probability +
+		" likely to have done better than the usual alternatives in comparable patients"
 	if tied := a.members[regimenSize:]; len(tied) > 0 {
 		text += ", and " + a.inputs.joinNames(tied) + " may be as good"
 	}
@@ -115,7 +117,8 @@ func (a *analysis) describeLackOfLeader() string {
 		return start + "many matching patients did better with " + rival.Name +
 			", so enter the result for its target " + rival.UnstatedFinding
 	case a.top >= 0:
-		return start + a.inputs.Therapies[a.top].Name + " did better than the usual alternatives, but " + a.describeBlock()
+		return start + a.inputs.Therapies[a.top].Name + " did better than the usual alternatives, but " +
+			a.describeBlock()
 	case len(a.options) == 0:
 		return start + "none that comparable patients commonly received suits this patient"
 	}
@@ -159,7 +162,8 @@ func (a *analysis) formatNote(index int) string {
 	}
 	addIf(therapy.Note != "", therapy.Note)
 	addIf(a.rules.objected.contains(index), "It is no option for this patient: "+therapy.Objection+".")
-	addIf(therapy.UnconfirmedFinding != "", "It needs "+therapy.UnconfirmedFinding+", which the profile does not state.")
+	addIf(therapy.UnconfirmedFinding != "",
+		"It needs "+therapy.UnconfirmedFinding+", which the profile does not state.")
 	isBarred := a.rules.eligible.contains(index) && !a.rules.rankable.contains(index)
 	switch companions := slices.Collect(a.rules.companions[index].all()); {
 	case len(companions) > 0 && isBarred:

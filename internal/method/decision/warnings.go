@@ -21,7 +21,8 @@ func listWarnings(inputs *Inputs, t *tally, p *pool, a *analysis) []profile.Warn
 	sites := inputs.Strata[0].Sites
 	for index := 0; t.finding.unsent[recoveryAny].bound >= unknownPatientCount && index < len(sites); index++ {
 		if site := &sites[index]; site.GetAccount().UnsentBound >= evidence.UnknownBound {
-			w.add(WarningUnboundedSite, "", "Site %s was not heard and may hold any number of matching patients.", site.Name)
+			w.add(WarningUnboundedSite, "", "Site %s was not heard and may hold any number of matching patients.",
+				site.Name)
 		}
 	}
 	if a != nil {
@@ -78,13 +79,15 @@ func (w *warningList) addLimits(a *analysis) {
 	}
 	for _, therapy := range a.options {
 		if name := a.inputs.Therapies[therapy].Name; !a.pool.line[therapy].hasFigures() {
-			w.add(WarningFewInLine, name, "Few patients received %s in this line, so its figures include other lines.", name)
+			w.add(WarningFewInLine, name,
+				"Few patients received %s in this line, so its figures include other lines.", name)
 		}
 	}
 	for therapy := range a.rules.rankable.all() {
 		counts := a.getSupportCounts(therapy)
 		isCommon := a.rules.specific.contains(therapy) || a.usage[therapy] >= float64(minUsageShare*sum(a.usage))
-		if name := a.inputs.Therapies[therapy].Name; isCommon && counts.siteCount == 1 && a.support[therapy] >= minRowCourses {
+		name := a.inputs.Therapies[therapy].Name
+		if isCommon && counts.siteCount == 1 && a.support[therapy] >= minRowCourses {
 			w.add(WarningSingleSiteTherapy, name, "Only one site gave %s, so it cannot be suggested.", name)
 		}
 	}

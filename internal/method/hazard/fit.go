@@ -54,7 +54,8 @@ func NewFit(strata []Stratum, priorVariances []float64) *Fit {
 			loadings[g] = float64(gain * stratum.TargetWeight)
 			commonShare -= loadings[g]
 			ownMean += float64(loadings[g] * cell.Estimate)
-			ownVariance += float64(stratum.TargetWeight * stratum.TargetWeight * stratum.InteractionVariance * (1 - gain))
+			ownVariance += float64(stratum.TargetWeight * stratum.TargetWeight * stratum.InteractionVariance *
+				(1 - gain))
 		}
 		effect := score / precision
 		for g := range strata {

@@ -17,7 +17,8 @@ func TestApproximationsMatchTheLibraries(t *testing.T) {
 		}
 	}
 	for alpha := 0.0005; alpha <= 0.5; alpha *= 1.5 {
-		if actual, expected := ComputeCriticalZ(alpha), -distuv.UnitNormal.Quantile(alpha); math.Abs(actual-expected) > 0.00045 {
+		actual, expected := ComputeCriticalZ(alpha), -distuv.UnitNormal.Quantile(alpha)
+		if math.Abs(actual-expected) > 0.00045 {
 			t.Errorf("ComputeCriticalZ(%v) = %v, expected %v", alpha, actual, expected)
 		}
 	}
@@ -27,7 +28,8 @@ func TestApproximationsMatchTheLibraries(t *testing.T) {
 func newBinaryTable(counts ...[2]int32) *Table {
 	table := &Table{}
 	for therapy, count := range counts {
-		table.Entries = append(table.Entries, Entry{Therapy: int32(therapy), AtRisk: [3]int32{count[0]}, Events: [3]int32{count[1]}})
+		table.Entries = append(table.Entries,
+			Entry{Therapy: int32(therapy), AtRisk: [3]int32{count[0]}, Events: [3]int32{count[1]}})
 	}
 	return table
 }
@@ -60,14 +62,16 @@ func TestTotalsAreIndependentOfOrderAndGrouping(t *testing.T) {
 
 func TestSiteLevelsDoNotConfoundTheRatio(t *testing.T) {
 	// The summed counts have 26% and 74% of events.
-	ratio := estimateRatio(newBinaryTable([2]int32{450, 90}, [2]int32{50, 10}), newBinaryTable([2]int32{50, 40}, [2]int32{450, 360}))
+	ratio := estimateRatio(newBinaryTable([2]int32{450, 90}, [2]int32{50, 10}),
+		newBinaryTable([2]int32{50, 40}, [2]int32{450, 360}))
 	if math.Abs(ratio-1) > 0.02 {
 		t.Errorf("the ratio of equal therapies is %v", ratio)
 	}
 }
 
 func TestSmallSitesAreComparedWithEachOther(t *testing.T) {
-	tables := slices.Repeat([]*Table{newBinaryTable([2]int32{4, 1}, [2]int32{}), newBinaryTable([2]int32{}, [2]int32{4, 3})}, 20)
+	tables := slices.Repeat([]*Table{newBinaryTable([2]int32{4, 1}, [2]int32{}),
+		newBinaryTable([2]int32{}, [2]int32{4, 3})}, 20)
 	if ratio := estimateRatio(tables...); ratio > 0.33 {
 		t.Errorf("the ratio of 25%% against 75%% of events is %v, although no site has both therapies", ratio)
 	}

@@ -201,7 +201,7 @@ func (totals Totals) EstimateCells() []Cell {
 	}
 	cells := make([]Cell, len(totals))
 	for _, state := range states {
-		// The curvature at the estimate says almost nothing about a therapy without events, however many courses it has.
+		// The curvature at the estimate says almost nothing about a therapy without events, even of many courses.
 		// That on the way to the baseline gives about the likelihood ratio.
 		precision := (state.observed + 0.5) / math.Sqrt(math.Sqrt(state.ratio))
 		noiseVariance := float64(float64(totals[state.therapy].noiseVariance) / weightScale)

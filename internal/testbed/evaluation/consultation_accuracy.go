@@ -14,8 +14,8 @@ const wrongSetMargin = 0.1
 
 // claimScore holds the shares of the trials of one regime.
 type claimScore struct {
-	// A false claim has a leader that is no better than the mean of the other therapies, by their use, or is not given to
-	// such patients. A wrong set has no member within wrongSetMargin of the best therapy with 5 such courses.
+	// A false claim has a leader that is no better than the mean of the other therapies, by their use, or is not given
+	// to such patients. A wrong set has no member within wrongSetMargin of the best therapy with 5 such courses.
 	claims, falseClaims, wrongSets, rightSets average
 	setSize                                   average
 	// listedFirst counts the trials whose first option is the first therapy.
@@ -115,7 +115,8 @@ func listVariantRegimes() []variantRegime {
 	twentySites := func(v *rareVariant) {
 		*v = rareVariant{
 			holderCount: 20, minSize: 3, maxSize: 7, spansLines: true, isTargeted: true, hazard: 0.92,
-			effects: []float64{-1.16, 0}, usage: []float64{1, 1}, generalEffects: equal[:2], generalUsage: []float64{0, 1},
+			effects: []float64{-1.16, 0}, usage: []float64{1, 1}, generalEffects: equal[:2],
+			generalUsage: []float64{0, 1},
 		}
 	}
 	// The first therapy is the line's usual and best one.
@@ -138,7 +139,8 @@ func listVariantRegimes() []variantRegime {
 		{"the worst, sites of 5 to 12", with(withLineEffect(0.7), sized(5, 12)), 0, 3},
 		{"the worst, sites of 12 to 18", with(withLineEffect(0.7), sized(12, 18)), 0, 3},
 		{"the worst, sites of 20 to 40", with(withLineEffect(0.7), sized(20, 40)), 0, 3},
-		{"the line's best is also best with the finding, sites of 20 to 40", with(withLineEffect(-0.5), sized(20, 40)), 0, 0},
+		{"the line's best is also best with the finding, sites of 20 to 40",
+			with(withLineEffect(-0.5), sized(20, 40)), 0, 0},
 		{"equal at 20%", with(noEffect), 0, 5},
 		{"equal at 20%, three lines", with(noEffect, inLines), 0, 5},
 		{"equal at 50%", with(noEffect, atHalf), 0, 5},
@@ -159,12 +161,15 @@ func runVariantRegimes(options *Options, report *Report) {
 		regime := survivalRegime{name: v.name, variant: &v.variant}
 		score := regime.scoreClaims(options.Seed, options.TrialCount)
 		wrong := average{score.claims.sum - score.rightSets.sum, score.claims.count}
-		table.addRow(v.name, score.rightSets.formatPercent(1), wrong.formatPercent(1), score.listedFirst.formatPercent(0))
+		table.addRow(v.name, score.rightSets.formatPercent(1), wrong.formatPercent(1),
+			score.listedFirst.formatPercent(0))
 		if v.minFoundPercent > 0 {
-			report.requireAtLeast("rare variant found: "+v.name+", %", score.rightSets.computePercent(), v.minFoundPercent)
+			report.requireAtLeast("rare variant found: "+v.name+", %", score.rightSets.computePercent(),
+				v.minFoundPercent)
 		}
 		if v.maxWrongPercent > 0 {
-			report.requireAtMost("wrong claims for a rare variant: "+v.name+", %", wrong.computePercent(), v.maxWrongPercent)
+			report.requireAtMost("wrong claims for a rare variant: "+v.name+", %", wrong.computePercent(),
+				v.maxWrongPercent)
 		}
 	}
 }
@@ -181,27 +186,49 @@ var commonRegimes = []struct {
 	{survivalRegime{name: "permuted outcomes", effectSD: 0.35, interactionSD: 0.1, isPermuted: true}, true},
 	{survivalRegime{name: "unequal", effectSD: 0.35, interactionSD: 0.1}, true},
 	{survivalRegime{name: "unequal, 500 courses", effectSD: 0.35, interactionSD: 0.1, courseCount: 500}, true},
-	{survivalRegime{name: "unequal, 400 sites", effectSD: 0.35, interactionSD: 0.1, siteCount: 400, courseCount: 60_000}, true},
+	{survivalRegime{
+		name: "unequal, 400 sites", effectSD: 0.35, interactionSD: 0.1, siteCount: 400, courseCount: 60_000,
+	}, true},
 	{survivalRegime{name: "unequal, no life tables", effectSD: 0.35, interactionSD: 0.1, binaryShare: 1}, true},
-	{survivalRegime{name: "unequal, half have life tables", effectSD: 0.35, interactionSD: 0.1, binaryShare: 0.5}, true},
-	{survivalRegime{name: "unequal, response", effectSD: 0.35, interactionSD: 0.1, endpoint: profile.EndpointResponse}, true},
+	{survivalRegime{
+		name: "unequal, half have life tables", effectSD: 0.35, interactionSD: 0.1, binaryShare: 0.5,
+	}, true},
+	{survivalRegime{
+		name: "unequal, response", effectSD: 0.35, interactionSD: 0.1, endpoint: profile.EndpointResponse,
+	}, true},
 	{survivalRegime{name: "8 equal, response", endpoint: profile.EndpointResponse}, true},
 	{survivalRegime{name: "unequal, noise of variance 1", effectSD: 0.35, interactionSD: 0.1, noiseVariance: 1}, true},
 	{survivalRegime{name: "8 equal, noise of variance 1", noiseVariance: 1}, true},
 	{survivalRegime{name: "8 equal, noise of variance 4", noiseVariance: 4}, true},
-	{survivalRegime{name: "confined to lines", effectSD: 0.35, interactionSD: 0.1, therapyCount: 9, isConfined: true}, true},
+	{survivalRegime{
+		name: "confined to lines", effectSD: 0.35, interactionSD: 0.1, therapyCount: 9, isConfined: true,
+	}, true},
 	{survivalRegime{name: "confined to lines, equal", therapyCount: 9, isConfined: true}, true},
-	{survivalRegime{name: "confined to lines, equal, line open", therapyCount: 9, isConfined: true, isLineOpen: true}, true},
+	{survivalRegime{
+		name: "confined to lines, equal, line open", therapyCount: 9, isConfined: true, isLineOpen: true,
+	}, true},
 	{survivalRegime{name: "unequal, line open", effectSD: 0.35, interactionSD: 0.1, isLineOpen: true}, true},
 	{survivalRegime{name: "8 equal, line open", isLineOpen: true}, true},
 	{survivalRegime{name: "one confined to an early stage", effectSD: 0.35, interactionSD: 0.1, earlyShare: 0.2}, true},
-	{survivalRegime{name: "the same, stage open", effectSD: 0.35, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true}, true},
-	{survivalRegime{name: "the same, 400 sites", effectSD: 0.35, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true, siteCount: 400, courseCount: 200_000}, true},
-	{survivalRegime{name: "two stages with different therapies, stage open", effectSD: 0.35, earlyShare: 0.5, areStagesDisjoint: true, isStageOpen: true, courseCount: 10_000}, true},
+	{survivalRegime{
+		name: "the same, stage open", effectSD: 0.35, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true,
+	}, true},
+	{survivalRegime{
+		name: "the same, 400 sites", effectSD: 0.35, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true,
+		siteCount: 400, courseCount: 200_000,
+	}, true},
+	{survivalRegime{
+		name: "two stages with different therapies, stage open", effectSD: 0.35, earlyShare: 0.5,
+		areStagesDisjoint: true, isStageOpen: true, courseCount: 10_000,
+	}, true},
 	{survivalRegime{name: "Simpson's paradox at 6 sites, equal", siteCount: 6, siteSD: 0.7, sitePrescribing: 2}, true},
 	{survivalRegime{name: "crossing hazards", effectSD: 0.35, interactionSD: 0.1, hasCrossingHazards: true}, true},
-	{survivalRegime{name: "a resistance that the rules lack", effectSD: 0.35, interactionSD: 0.1, hasResistance: true}, true},
-	{survivalRegime{name: "equal, unrecorded confounding of 0.1, 400 sites", unrecordedSD: 0.1, siteCount: 400, courseCount: 60_000}, true},
+	{survivalRegime{
+		name: "a resistance that the rules lack", effectSD: 0.35, interactionSD: 0.1, hasResistance: true,
+	}, true},
+	{survivalRegime{
+		name: "equal, unrecorded confounding of 0.1, 400 sites", unrecordedSD: 0.1, siteCount: 400, courseCount: 60_000,
+	}, true},
 	{survivalRegime{name: "the same, of 0.2", unrecordedSD: 0.2, siteCount: 400, courseCount: 60_000}, false},
 	{survivalRegime{name: "interactions of 0.3", effectSD: 0.35, interactionSD: 0.3}, false},
 }

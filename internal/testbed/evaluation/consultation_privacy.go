@@ -12,8 +12,9 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// The observer of caselist.go asks here for a consultation instead of each query. It reads both columns of the row of the
-// target's therapy, and the status, the leading set and the order of the options. The packets have no life tables.
+// The observer of caselist.go asks here for a consultation instead of each query. It reads
+// both columns of the row of the target's therapy, and the status, the leading set and the
+// order of the options. The packets have no life tables.
 
 // consultationView is what one answer shows of a therapy.
 type consultationView struct {
@@ -28,7 +29,8 @@ func describeVerdict(m *decision.Members) string {
 	if !m.HasFigures() {
 		return ""
 	}
-	return strconv.Itoa(len(m.LeadingSet)) + strconv.FormatBool(m.IsTentative) + m.Separation + strings.Join(m.Options, ";")
+	return strconv.Itoa(len(m.LeadingSet)) + strconv.FormatBool(m.IsTentative) + m.Separation +
+		strings.Join(m.Options, ";")
 }
 
 func newConsultationView(inputs *decision.Inputs, therapy int, observed [2]decision.Observed) consultationView {
@@ -44,7 +46,8 @@ func newConsultationView(inputs *decision.Inputs, therapy int, observed [2]decis
 
 func (v *consultationView) observeRate(column int) observation {
 	source, shown := &v.observed[column], v.columns[column].ResponseRate
-	o := observation{shown - source.Rate - 0.5/source.StepCount, shown - source.Rate + 0.5/source.StepCount, source.OffsetDeviation}
+	o := observation{shown - source.Rate - 0.5/source.StepCount, shown - source.Rate + 0.5/source.StepCount,
+		source.OffsetDeviation}
 	switch shown {
 	case 1:
 		o.upper = math.Inf(1)
@@ -90,11 +93,13 @@ func invertOutcomes(packet *evidence.Packet) *evidence.Packet {
 	return &inverted
 }
 
-// observeVerdict returns the range of the rate in which the answer has its verdict. One outcome moves the rate by slope.
+// observeVerdict returns the range of the rate in which the answer has its verdict.
+// One outcome moves the rate by slope.
 func (v *consultationView) observeVerdict(stratumIndex, therapy int, slope, radius float64) observation {
 	findBoundary := func(sign int) float64 {
 		isSame := func(count int) bool {
-			return describeVerdict(&decision.Decide(turnOutcomes(v.inputs, stratumIndex, therapy, sign*count)).Members) == v.verdict
+			return describeVerdict(&decision.Decide(turnOutcomes(v.inputs, stratumIndex, therapy,
+				sign*count)).Members) == v.verdict
 		}
 		inside, outside := 0, 1
 		for ; isSame(outside); inside, outside = outside, 2*outside {
@@ -133,7 +138,8 @@ func (n *policyNetwork) listConsultations(t *target) (consultations []observedCo
 	}
 	for _, asked := range t.exposures {
 		inputs, strata := planConsultation(n.definition, asked.profile)
-		c := observedConsultation{with: &consultation{inputs: inputs}, earlier: &consultation{inputs: inputs}, therapy: -1}
+		c := observedConsultation{with: &consultation{inputs: inputs}, earlier: &consultation{inputs: inputs},
+			therapy: -1}
 		planKey := ""
 		for _, stratum := range strata {
 			planKey += stratum.Profile.Key() + "\n"
@@ -164,7 +170,9 @@ func (n *policyNetwork) listConsultations(t *target) (consultations []observedCo
 }
 
 // collectViews returns the distinct answers with and without the target.
-func (c *observedConsultation) collectViews(site int, outages [][]int, isImport bool) (with, without []consultationView) {
+func (c *observedConsultation) collectViews(
+	site int, outages [][]int, isImport bool,
+) (with, without []consultationView) {
 	isSeen := map[[2]uint64]bool{}
 	addView := func(views *[]consultationView, source *consultation, offlineSites []int) {
 		faults := make([]fault, len(source.replies[0]))
@@ -213,7 +221,9 @@ func (c *observedConsultation) findCountingStratum(site, column int) (stratumInd
 }
 
 // collectConsultationSeries is collectRowSeries for consultations.
-func collectConsultationSeries(n *policyNetwork, t *target, outages [][]int, isImport bool) (series []rowSeries, priorRate float64) {
+func collectConsultationSeries(
+	n *policyNetwork, t *target, outages [][]int, isImport bool,
+) (series []rowSeries, priorRate float64) {
 	prior := average{sum: 0.5, count: 1}
 	// Columns of the same packets have the same offset in every consultation.
 	isRead := map[[2]uint64]bool{}
@@ -251,7 +261,8 @@ func collectConsultationSeries(n *policyNetwork, t *target, outages [][]int, isI
 			observeVerdicts := func(views []consultationView) (observations []observation) {
 				for index := range views[:min(len(views), maxVerdictCount)] {
 					if views[index].verdict != "" {
-						observations = append(observations, views[index].observeVerdict(stratumIndex, c.therapy, slope, radius))
+						observations = append(observations,
+							views[index].observeVerdict(stratumIndex, c.therapy, slope, radius))
 					}
 				}
 				return observations
@@ -266,7 +277,8 @@ func collectConsultationSeries(n *policyNetwork, t *target, outages [][]int, isI
 	return series, prior.sum / float64(prior.count)
 }
 
-// maxVerdictCount bounds the verdicts of one consultation that the observer inverts, each of which takes many decisions.
+// maxVerdictCount bounds the verdicts of one consultation that the observer
+// inverts, each of which takes many decisions.
 const maxVerdictCount = 16
 
 // runConsultationPrivacy compares what consultations and queries disclose of the same outcomes.
@@ -280,7 +292,8 @@ func runConsultationPrivacy(options *Options, report *Report) error {
 		return err
 	}
 	table := report.addTable("Outcomes whose odds change tenfold for a clinician who has the site's case list",
-		"profiles", "answers compared", "outcomes", "method 5, whole answer", "method 6, whole answer", "method 5, rates", "method 6, rates")
+		"profiles", "answers compared", "outcomes", "method 5, whole answer", "method 6, whole answer",
+		"method 5, rates", "method 6, rates")
 	for _, name := range []string{"by class", "also by regimen, after and ECOG"} {
 		n.hasNamedDimensions = name != "by class"
 		existing, existingErr := n.drawTargets(network, options, false)
@@ -294,12 +307,14 @@ func runConsultationPrivacy(options *Options, report *Report) error {
 				targets = added
 			}
 			// Survival discloses least, and the other two about as much as each other.
-			targets = slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return profile.Endpoints[t.endpoint] == profile.EndpointAlive })
+			targets = slices.DeleteFunc(slices.Clone(targets),
+				func(t target) bool { return profile.Endpoints[t.endpoint] == profile.EndpointAlive })
 			rules := []figureRule{defaultRule, ratesRule}
 			queries := scoreComparison(n, &c, targets, rules, options.Seed)
 			consultations := scoreSeries(collectConsultationSeries, n, &c, targets, rules, options.Seed)
 			table.addRow(name, c.name, strconv.Itoa(len(targets)),
-				queries[0].formatCell(), consultations[0].formatCell(), queries[1].formatCell(), consultations[1].formatCell())
+				queries[0].formatCell(), consultations[0].formatCell(), queries[1].formatCell(),
+				consultations[1].formatCell())
 			report.requireAtMost("outcomes isolated by consultations "+c.name+", "+name+", %",
 				consultations[0].isolated.computePercent(), math.Round(10*queries[0].isolated.computePercent())/10)
 		}

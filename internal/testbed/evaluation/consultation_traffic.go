@@ -66,7 +66,9 @@ func (c *consultation) decide(faults []fault) *decision.Decision {
 }
 
 // planConsultation returns the inputs of a consultation for the canonical profile p, without sites, and its strata.
-func planConsultation(networkDefinition *definition.Definition, p profile.Profile) (*decision.Inputs, []profile.Stratum) {
+func planConsultation(
+	networkDefinition *definition.Definition, p profile.Profile,
+) (*decision.Inputs, []profile.Stratum) {
 	patient, strata := networkDefinition.PlanConsultation(p)
 	inputs := &answer.Inputs{Profile: patient, Therapies: networkDefinition.ListAssessedRows(strata[0].Profile)}
 	for _, stratum := range strata {
@@ -123,7 +125,8 @@ func newConsultationWorkload(options *Options) (*consultationWorkload, error) {
 		w.traffic = append(w.traffic, consultationByKey[p.Key()])
 	}
 	err = errors.Join(mapInParallel(len(w.sites), func(site int) error {
-		version, err := disclosure.Build(newBuildInput(networkDefinition, options.Seed, site, w.sites[site].ListCourses(0)))
+		version, err := disclosure.Build(newBuildInput(networkDefinition, options.Seed, site,
+			w.sites[site].ListCourses(0)))
 		if err != nil {
 			return fmt.Errorf("site %s: %w", w.sites[site].Name, err)
 		}
@@ -154,7 +157,8 @@ var unsentHeader = []string{
 
 func (s *unsentScore) formatRow(name string) []string {
 	return []string{
-		name, s.suggested.formatPercent(1), s.listed.formatPercent(1), s.waited.formatPercent(2), s.flagged.formatPercent(1),
+		name, s.suggested.formatPercent(1), s.listed.formatPercent(1), s.waited.formatPercent(2),
+		s.flagged.formatPercent(1),
 		s.changed.formatPercent(2), fmt.Sprintf("%.0f of %d", s.silentlyChanged.sum, s.silentlyChanged.count),
 		s.lostByClosing.formatPercent(2),
 	}
@@ -186,7 +190,8 @@ func (c *consultation) runWithFaults(faults []fault, random *rand.Rand) unsentRe
 	isChanged := m.Status != c.complete.Status ||
 		len(m.LeadingSet) > 0 && !slices.Contains(m.LeadingSet, c.complete.LeadingSet[0])
 	return unsentResult{
-		len(m.LeadingSet) > 0, len(m.Options) > 0, m.HasFigures(), hasWaited, m.MissingCouldChangeTop, isChanged, isLost,
+		len(m.LeadingSet) > 0, len(m.Options) > 0, m.HasFigures(), hasWaited, m.MissingCouldChangeTop, isChanged,
+		isLost,
 	}
 }
 
@@ -227,18 +232,22 @@ func (w *consultationWorkload) runScenarios(options *Options, report *Report) {
 	}) {
 		w.traffic[index].complete = complete
 	}
-	table := report.addTable("Consultations of the benchmark's traffic with missing sites", append([]string{"scenario"}, unsentHeader...)...)
+	table := report.addTable("Consultations of the benchmark's traffic with missing sites",
+		append([]string{"scenario"}, unsentHeader...)...)
 	score := w.scoreScenario(&standardScenario, options.Seed, options.QueryCount)
 	table.addRow(score.formatRow(standardScenario.name)...)
-	report.requireAtMost("consultations that differ from all sites without the flag, %", score.silentlyChanged.computePercent(), 0.01)
+	report.requireAtMost("consultations that differ from all sites without the flag, %",
+		score.silentlyChanged.computePercent(), 0.01)
 	report.requireAtMost("consultations that wait for a late site, %", score.waited.computePercent(), 0.65)
 	worstPercent := 0.0
-	for _, sc := range []scenario{{"largest sites silent", setLargestSites(silent)}, {"one region offline", setRegion(offline)}} {
+	for _, sc := range []scenario{{"largest sites silent", setLargestSites(silent)},
+		{"one region offline", setRegion(offline)}} {
 		score := w.scoreScenario(&sc, options.Seed, options.QueryCount/minorRunDivisor)
 		table.addRow(score.formatRow(sc.name)...)
 		worstPercent = max(worstPercent, score.silentlyChanged.computePercent())
 	}
-	report.requireAtMost("consultations that differ without the flag in the worst other scenario, %", worstPercent, 0.05)
+	report.requireAtMost("consultations that differ without the flag in the worst other scenario, %", worstPercent,
+		0.05)
 }
 
 // unsentRegimes lose 4% of their sites. Their results are closer than those of the benchmark's traffic.
@@ -247,11 +256,13 @@ var unsentRegimes = []survivalRegime{
 	{name: "30 sites, 600 courses", effectSD: 0.7, interactionSD: 0.1, courseCount: 600},
 	{name: "400 sites", effectSD: 0.35, interactionSD: 0.1, siteCount: 400, courseCount: 20_000},
 	{name: "30 sites, line open", effectSD: 0.35, interactionSD: 0.1, isLineOpen: true},
-	{name: "30 sites, stage open", effectSD: 0.5, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true, courseCount: 10_000},
+	{name: "30 sites, stage open", effectSD: 0.5, interactionSD: 0.1, earlyShare: 0.2, isStageOpen: true,
+		courseCount: 10_000},
 	{name: "30 sites, noise", effectSD: 0.5, interactionSD: 0.1, noiseVariance: 1},
 	{name: "a targeted variant at 20 sites", variant: &rareVariant{
 		holderCount: 20, minSize: 3, maxSize: 7, spansLines: true, isTargeted: true, hazard: 0.92,
-		effects: []float64{-0.9, 0}, usage: []float64{1, 1}, generalEffects: []float64{0, 0}, generalUsage: []float64{0, 1},
+		effects: []float64{-0.9, 0}, usage: []float64{1, 1}, generalEffects: []float64{0, 0},
+		generalUsage: []float64{0, 1},
 	}},
 }
 
@@ -280,7 +291,8 @@ func (r *survivalRegime) scoreUnsent(seed uint64, trialCount int) unsentScore {
 }
 
 func runUnsentRegimes(options *Options, report *Report) {
-	table := report.addTable("Simulated consultations with 4% of the sites offline", append([]string{"regime"}, unsentHeader...)...)
+	table := report.addTable("Simulated consultations with 4% of the sites offline",
+		append([]string{"regime"}, unsentHeader...)...)
 	var silent average
 	for _, r := range unsentRegimes {
 		score := r.scoreUnsent(options.Seed, options.TrialCount)
@@ -288,5 +300,6 @@ func runUnsentRegimes(options *Options, report *Report) {
 		silent.sum += score.silentlyChanged.sum
 		silent.count += score.silentlyChanged.count
 	}
-	report.requireAtMost("simulated consultations that differ from all sites without the flag, %", silent.computePercent(), 0.01)
+	report.requireAtMost("simulated consultations that differ from all sites without the flag, %",
+		silent.computePercent(), 0.01)
 }

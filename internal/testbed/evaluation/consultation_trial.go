@@ -35,11 +35,13 @@ type survivalRegime struct {
 	sitePrescribing float64
 	// unrecordedSD is that of a therapy's bias by a confounder that no record has.
 	unrecordedSD float64
-	// isConfined gives each therapy in one line only. hasResistance doubles the hazard of the line's best with the finding.
+	// isConfined gives each therapy in one line only.
+	// hasResistance doubles the hazard of the line's best with the finding.
 	isConfined, hasResistance, hasCrossingHazards bool
 	// earlyShare is that of the courses of an early stage, which have a low hazard and alone get the last therapy.
 	earlyShare float64
-	// areStagesDisjoint gives the second half of the therapies only to those courses, and the first half only to the others.
+	// areStagesDisjoint gives the second half of the therapies only to those
+	// courses, and the first half only to the others.
 	areStagesDisjoint bool
 	// variant, unless nil, replaces the common finding and the random effects.
 	variant *rareVariant
@@ -225,7 +227,9 @@ func (n *survivalNetwork) drawCourses(random *rand.Rand) []survivalCourse {
 }
 
 // treat draws the therapy and the outcome of c. logHazard is per 182 days.
-func (n *survivalNetwork) treat(c survivalCourse, cumulative []float64, logHazard float64, random *rand.Rand) survivalCourse {
+func (n *survivalNetwork) treat(
+	c survivalCourse, cumulative []float64, logHazard float64, random *rand.Rand,
+) survivalCourse {
 	c.therapy = drawIndex(cumulative, random)
 	effects := n.effects[0][c.line]
 	if c.hasFinding {
@@ -279,7 +283,9 @@ func permuteSurvival(courses []survivalCourse, random *rand.Rand) {
 }
 
 // buildInputs returns the strata that a consultation of the regime would receive, without the differencing guard.
-func (r *survivalRegime) buildInputs(courses []survivalCourse, siteCount, therapyCount int, random *rand.Rand) *decision.Inputs {
+func (r *survivalRegime) buildInputs(
+	courses []survivalCourse, siteCount, therapyCount int, random *rand.Rand,
+) *decision.Inputs {
 	inputs := &decision.Inputs{
 		Endpoint: cmp.Or(r.endpoint, profile.EndpointNoNextTreatment), HasCancerType: true, HasFindings: true,
 		HasStage: !r.isStageOpen, IsRegimenLevel: true,
@@ -312,7 +318,8 @@ func (r *survivalRegime) buildInputs(courses []survivalCourse, siteCount, therap
 		}
 	}
 	for site, siteCourses := range bySite {
-		hasTable := inputs.Endpoint == profile.EndpointNoNextTreatment && r.noiseVariance == 0 && random.Float64() >= r.binaryShare
+		hasTable := inputs.Endpoint == profile.EndpointNoNextTreatment && r.noiseVariance == 0 &&
+			random.Float64() >= r.binaryShare
 		hasPacket := false
 		for index := range inputs.Strata {
 			stratum := &inputs.Strata[index]
@@ -335,7 +342,9 @@ func (r *survivalRegime) buildInputs(courses []survivalCourse, siteCount, therap
 
 // countSurvival returns the packet of the courses that stratum matches, unless they are below the floor.
 // A success is no event in 182 days.
-func countSurvival(courses []survivalCourse, stratum *decision.Stratum, therapyCount int, hasTable bool) (evidence.Packet, bool) {
+func countSurvival(
+	courses []survivalCourse, stratum *decision.Stratum, therapyCount int, hasTable bool,
+) (evidence.Packet, bool) {
 	matching := make([]*survivalCourse, 0, 64)
 	for index := range courses {
 		c := &courses[index]
