@@ -30,7 +30,7 @@ const (
 // undecidedPrefix starts the headline of an answer with VerdictUndecided.
 const undecidedPrefix = "No therapy is suggested"
 
-const rateNotice = "Observed rates with 95% intervals. " +
+const rateNotice = "Each rate has a random offset that protects patients, so read its 95% interval. " +
 	"Patients were not randomized, so a difference is no proof of benefit."
 
 // Brief is the part of an AnswerView that only an answer with strata has.
@@ -106,7 +106,7 @@ func (v *AnswerView) setBrief(answer *client.Answer) {
 		Verdict: classifyVerdict(answer), Matched: getMatchedProfile(answer), RateNotice: rateNotice,
 		Rows: []BriefRow{}, OtherRows: []BriefRow{},
 	}
-	brief.NotMatched = describeNotMatched(answer.NotMatched)
+	brief.NotMatched = describeNotMatched(answer.NotMatched, brief.Matched)
 	brief.Columns = listColumns(answer, brief.Matched)
 	v.Brief = brief
 	v.NotMatched = append([]string{}, answer.NotMatched...)
@@ -157,14 +157,21 @@ func getMatchedProfile(answer *client.Answer) client.Profile {
 	return matched
 }
 
-// describeNotMatched groups the statements of Answer.NotMatched.
-func describeNotMatched(statements []string) string {
+// describeNotMatched groups the statements of Answer.NotMatched. It marks a finding whose gene is matched, as by its class.
+func describeNotMatched(statements []string, matched client.Profile) string {
 	var parts, therapies []string
 	for _, statement := range statements {
-		if name, isTherapy := strings.CutPrefix(statement, "prior therapy: "); isTherapy {
-			therapies = append(therapies, name)
-		} else {
-			parts = append(parts, strings.Replace(strings.TrimPrefix(statement, "context: "), "cancer type: ", "the subtype ", 1))
+		kind, value, _ := strings.Cut(statement, ": ")
+		hasGene := func(finding profile.Biomarker) bool { return strings.HasPrefix(value, finding.Gene+":") }
+		switch {
+		case kind == "prior therapy":
+			therapies = append(therapies, value)
+		case kind == "cancer type":
+			parts = append(parts, "the subtype "+value)
+		case kind == "context" && slices.ContainsFunc(matched.Biomarkers, hasGene):
+			parts = append(parts, "the exact form "+value)
+		default:
+			parts = append(parts, strings.TrimPrefix(statement, "context: "))
 		}
 	}
 	if len(therapies) > 0 {

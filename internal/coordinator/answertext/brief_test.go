@@ -113,7 +113,7 @@ func TestEachWarningHasOnePositionAndTheCaveatsAreShort(t *testing.T) {
 	}
 	require.Equal(t, view.Caveats[0], "A later release warns.")
 	require.Equal(t, view.Brief.Rows[0].Note, "alpha: It can harm the heart. It can harm the liver.")
-	if !slices.Contains(view.Brief.FurtherCaveats, "Enter the results for ALK, ROS1, which can change the options.") {
+	if !slices.Contains(view.Brief.FurtherCaveats, "The options can depend on ALK, ROS1: enter each result.") {
 		t.Errorf("the further caveats are %q", view.Brief.FurtherCaveats)
 	}
 	text := formatAnswer(t, answer)
@@ -143,6 +143,13 @@ func TestAnswerWithoutAnOptionShowsWhyTheCommonestTherapiesDoNotSuit(t *testing.
 	if len(rows) != 2 || rows[0].Standing != "not suitable" || rows[0].Note == "" || rows[1].Standing != "already failed" {
 		t.Errorf("the rows are %+v, expected alpha and gamma with their causes", rows)
 	}
+}
+
+func TestVariantThatIsMatchedByItsClassIsNotCalledUnmatched(t *testing.T) {
+	answer := newOptionsAnswer()
+	answer.Strata[0].Profile.Biomarkers = profile.SplitBiomarkers("ALK:fusion")
+	answer.NotMatched = []string{"brain metastases", "context: ALK:EML4::ALK"}
+	require.Equal(t, NewView(answer).Brief.NotMatched, "brain metastases; the exact form ALK:EML4::ALK")
 }
 
 func TestLineColumnNamesThePerformanceStatusThatItDoesNotMatch(t *testing.T) {

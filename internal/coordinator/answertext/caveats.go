@@ -21,9 +21,10 @@ const (
 
 // caveatCodes lists warnings about the patient or the whole answer, the most important first.
 var caveatCodes = []string{
-	"ambiguous_code", unlistedStandardCode, client.WarningTherapyNeedsPatients, "target_gene_in_context",
+	client.WarningEndpointNotRecorded, "ambiguous_code",
+	unlistedStandardCode, client.WarningTherapyNeedsPatients, "target_gene_in_context",
 	"few_with_finding", findingNeededCode, "no_targeted_therapy", client.WarningSingleSiteTherapy,
-	"borrowed_stratum_omitted", client.WarningEndpointNotRecorded, client.WarningDimensionNotRecorded, "unbounded_site",
+	"borrowed_stratum_omitted", client.WarningDimensionNotRecorded, "unbounded_site",
 	resistanceCode,
 }
 
@@ -106,7 +107,7 @@ func shortenWarning(warning client.Warning, all []client.Warning) string {
 			}
 		}
 		slices.Sort(genes)
-		return "Enter the results for " + strings.Join(slices.Compact(genes), ", ") + ", which can change the options."
+		return "The options can depend on " + strings.Join(slices.Compact(genes), ", ") + ": enter each result."
 	}
 	return warning.Message
 }

@@ -27,6 +27,11 @@ func TestExampleBoard(t *testing.T) {
 	}
 	b.waitForText("#answer", "Answer saved")
 	b.waitForText(".criteria", "")
+	// The demo's first answer has no curves, which only this endpoint has.
+	b.clickNow("[name=endpoint][value=no_next_treatment_6m]")
+	b.clickNow("[name=therapy_level][value=regimen]")
+	b.clickNow("#submit")
+	b.waitForText(".curves", "With this finding")
 	saveViewport("answer.png", 1240)
 	b.click(`nav a[href="#board"]`)
 	b.waitForText("h1", "Board list")

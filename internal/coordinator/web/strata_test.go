@@ -131,12 +131,12 @@ func TestSuggestionHasItsOptionsAndCurvesBeforeAnyDetail(t *testing.T) {
 	b.waitForText("#answer", "Patients matched on: Non-Small Cell Lung Cancer", "differ in: brain metastases")
 	b.waitUntil(`document.querySelectorAll(".curves figure").length === 2`)
 	b.waitUntil(`/^Osimertinib: \d+%% at 3 months/.test(document.querySelector(".curves [role=img]").ariaLabel)`)
-	b.waitUntil(`!/Patient coverage|random offset|broader/i.test(document.querySelector("#answer").innerText)`)
+	b.waitUntil(`!/Patient coverage|Privacy rules|broader/i.test(document.querySelector("#answer").innerText)`)
 	b.waitUntil(`(document.querySelector(".key-caveats")?.innerText ?? "").split(/\s+/).length <= %d`, answertext.MaxCaveatWordCount)
 	b.checkWidths("strata-suggestion")
 	require.Equal(t, b.printPages("strata-suggestion"), 1)
 
-	for selector, expected := range map[string]string{".answer-coverage": "Patient coverage", ".method": "random offset"} {
+	for selector, expected := range map[string]string{".answer-coverage": "Patient coverage", ".method": "Privacy rules"} {
 		b.evaluate(`document.querySelector("#answer h1").focus()`)
 		b.pressTabUntil(selector + " > summary")
 		b.typeKeys(kb.Enter)

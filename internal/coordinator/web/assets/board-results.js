@@ -20,7 +20,7 @@ function renderBrief(result, formatNames) {
   const [verdict, explanation] = splitHeadline(view, formatNames);
   const options = brief.rows.filter((row) => row.is_option);
   const renderFigure = (cell, { title }) => (cell.rate_text
-    ? [html.strong(cell.rate_text), ` of ${formatPatientCount(cell)} ${title.toLowerCase()}. `]
+    ? [html.strong(cell.rate_text), ` (${cell.interval_text}) of ${formatPatientCount(cell)} ${title.toLowerCase()}. `]
     : `Only ${formatPatientCount(cell)} ${title.toLowerCase()}. `);
   const renderOption = ({ therapy, note, cells }) => html.li(formatTherapy(therapy), ": ",
     brief.columns.map((column, index) => isDeciding(column) && cells[index].count_text && renderFigure(cells[index], column)),
