@@ -33,7 +33,7 @@ The verdict, the caveats and the options are shown at once. Each warning has one
 | words of caveats beside the verdict | 10 | 32 |
 | pages of A4, with curves | 1 | 1 |
 
-The 173 words above included notes on the rows, which these counts omit, so the two are not one measure.
+The 173 words above come from a separate count on all 98 questions, so they compare only roughly. Neither count here includes the notes below the first rate.
 
 ## Wrong guesses
 
