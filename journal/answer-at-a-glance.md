@@ -30,7 +30,7 @@ The verdict, the caveats and the options are shown at once. Each warning has one
 | | median | largest |
 |---|---|---|
 | words from the title to the first rate, with the table's headings | 72 | 133 |
-| words of caveats beside the verdict | 10 | 32 |
+| words of caveats beside the verdict | 9 | 32 |
 | pages of A4, with curves | 1 | 1 |
 
 The 173 words above come from a separate count on all 98 questions, so they compare only roughly. Neither count here includes the notes below the first rate.
