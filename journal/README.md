@@ -7,6 +7,12 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [Network version 6 and method 6](version-6-design.md) | current |
+| [The strata of a consultation, and the indications of regimens](strata-and-indications.md) | current |
+| [Therapies of a single stratum](single-stratum-therapies.md) | current |
+| [The decision of method 6](method-6-decision.md) | current |
+| [Freezing methods 1 to 5](frozen-methods.md) | current |
+| [The record and the gather of a consultation](consultation-record.md) | current |
 | [Method version 4: composition and generic rules](method-version-4.md) | current |
 | [One posterior for the rates and the leading set](posterior.md) | current |
 | [Comparisons only through shared strata](shared-strata.md) | current |
@@ -60,6 +66,11 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [Leads in the readers, and what became of each](reader-leads.md) | current |
+| [OMOP: records instead of a case file](omop-records.md) | current |
+| [Tables of treatments beside tables of patients](joined-tables.md) | current |
+| [Incomplete follow-up](incomplete-follow-up.md) | current |
+| [Every coded record is read, harmless or a review item](account-of-codes.md) | current |
 | [Unresolved terms go to a review file](review-file.md) | current |
 | [Reading hospitals' exports](import.md) | current |
 | [Detecting what a new definition would read differently](export-readings.md) | current |
@@ -92,6 +103,9 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [Five entries at 400 sites](small-entry-tier.md) | current |
+| [Classifying a missing site](site-classification.md) | current |
+| [One owner of the entry's state](entry-executor.md) | current |
 | [The query path: close on time, two paths, credits](query-path.md) | current |
 | [Where the time goes](where-the-time-goes.md) | current |
 | [The backlog of a site](site-backlog.md) | current |
@@ -131,6 +145,7 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [What an idle network spends](idle-network.md) | current |
 | [Benchmark conditions](benchmark-conditions.md) | current |
 | [From 2,000 to 5,000 queries a second on 32 cores](capacity.md) | current |
 | [CPU per query, and the latency of reads](query-cpu.md) | current |
