@@ -50,6 +50,8 @@ The registry export has 1.5 therapies, 2 surgeries and 6 laboratory results per 
 | | 100,000 | 1 | 32 | 542 | 46 | 758 |
 | | 200,000 | 3 | 63 to 65 | 1,039 to 1,124 | 89 to 93 | 1,413 to 1,538 |
 
+A whole first `site import` of the largest mCODE export took 205 CPU-seconds and 1,661 MiB before, and takes 187 and 1,438 (one run each).
+
 The first version took 136 to 151 CPU-seconds and 1,739 to 1,801 MiB for the mCODE export. These changes were measured only together:
 a table of indexes in place of the map of records (31 MB of 170 at 50,000 patients), one resolution for each Observation, facts as an interned list in place of JSON, and the faster decoder for raw elements.
 The registry export still costs 40% more time and a third more memory, since it keeps 6.5 records per patient in place of 3.5. Over a third of its heap is the interned references, which a therapy's records seldom share.
