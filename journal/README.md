@@ -91,6 +91,7 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [An answer that reads at a glance](answer-at-a-glance.md) | current |
 | [The web page](web-page.md) | current |
 | [A tumor board's list](tumor-board.md) | current |
 | [Parsing in the client](client-side-parsing.md) | current |

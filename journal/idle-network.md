@@ -35,4 +35,4 @@ The two parts were not measured apart. A stall that begins in an idle coordinato
 With [five entries](small-entry-tier.md) the whole network idled on 0.3 to 0.4 cores instead of 0.8 to 1.0, and a coordinator's mean peak memory fell from 365 to about 205 MB. But that tier lowers the capacity, so it is not the default.
 
 Slower heartbeats would delay the detection of a silent relay, and the earlier release expects today's. The detector's polls keep their own timers, because it counts them to tell a pause from a silence, and an aligned one could follow the last at once.
-The idle memory is unchanged. Each entry [grows its heap](../internal/platform/hugepages/hugepages.go) on purpose, for the first burst.
+The idle memory is unchanged. Each entry grows its heap (`internal/platform/hugepages`) on purpose, for the first burst.
