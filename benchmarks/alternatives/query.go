@@ -45,7 +45,7 @@ func newQuery(planned *plan, submitted *backend.Query) *query {
 	q.gather = gather.New(&answer.Inputs{
 		QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, Requester: submitted.Principal.Requester(), CreatedAt: time.Now(),
 		Profile: submitted.Profile, Therapies: submitted.Definition.Therapies, Sites: slices.Clone(sites.EmptyResults), SiteTable: sites.SiteTable,
-	}, func(index int) int32 {
+	}, func(_, index int) int32 {
 		if !sites.Sites[index].IsCatalogCurrent {
 			return evidence.UnknownBound
 		}
