@@ -28,6 +28,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/officerpage"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -93,6 +94,14 @@ func (n *pageNetwork) signIn(user *mockoidc.MockUser, expectedText string) *page
 	n.provider.QueueUser(user)
 	c := n.newClient()
 	_, body := c.sendRequest(http.MethodGet, "/auth/login", nil)
+	// A starved site loses its streams, and is not ready until it has read the store again.
+	require.WaitUntil(n.t, testTimeout, "the site is ready", func() bool {
+		if !strings.Contains(body, "Not ready:") || strings.Contains(body, expectedText) {
+			return true
+		}
+		_, body = c.sendRequest(http.MethodGet, "/", nil)
+		return false
+	})
 	if !strings.Contains(body, expectedText) {
 		n.t.Fatalf("sign-in of %+v: expected %q in:\n%s", user, expectedText, body)
 	}
@@ -150,7 +159,11 @@ func TestOnlyAListedOfficerOpensThePageOrSubmitsItsForms(t *testing.T) {
 	n.importCases(formatCases(6))
 	n.startSite()
 	officer := n.signIn(newOfficer(), "Answering queries")
-	eventCount := len(n.listEvents(archive.AuditFilter{}))
+	listEvents := func() []audit.Event { // A site that loses its streams logs a gap.
+		isGap := func(event audit.Event) bool { return event.Kind == audit.KindGap }
+		return slices.DeleteFunc(n.listEvents(archive.AuditFilter{}), isGap)
+	}
+	eventCount := len(listEvents())
 
 	unverified := newOfficer()
 	unverified.EmailVerified = false
@@ -191,7 +204,7 @@ func TestOnlyAListedOfficerOpensThePageOrSubmitsItsForms(t *testing.T) {
 	}
 	n.clockOffset.Store(int64(officerpage.SessionLifetime))
 	officer.expectNoAccess("expired session")
-	if events := n.listEvents(archive.AuditFilter{}); len(events) != eventCount {
+	if events := listEvents(); len(events) != eventCount {
 		t.Fatalf("refused requests reached the site: %+v", events[eventCount:])
 	}
 
@@ -200,7 +213,7 @@ func TestOnlyAListedOfficerOpensThePageOrSubmitsItsForms(t *testing.T) {
 	if _, body := officer.sendRequest(http.MethodGet, "/audit.csv?month="+time.Now().UTC().Format("2006-01"), nil); !strings.Contains(body, "yearly allowance 50") {
 		t.Errorf("the month's audit log lacks an action:\n%s", body)
 	}
-	events := n.listEvents(archive.AuditFilter{})[eventCount:]
+	events := listEvents()[eventCount:]
 	if len(events) != len(formPaths) {
 		t.Errorf("got %+v, expected one action per form", events)
 	}
