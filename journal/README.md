@@ -38,6 +38,7 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [Life tables in packets](life-tables.md) | current |
 | [The differencing guard](differencing-guard.md) | current |
 | [The guard compares persons](guard-by-person.md) | current |
 | [What the guard loses over five years](guard-erosion.md) | current |
