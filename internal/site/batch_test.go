@@ -50,7 +50,7 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	}
 	r.current.Store(cache)
 	patientCounts := recordingWriter{}
-	batch := &requestBatch{responder: r, writer: patientCounts}
+	batch := &requestBatch{responder: r, stream: &follower{}, writer: patientCounts}
 
 	const askCount = 2*maxBatchSize + 5
 	var payload []byte
@@ -162,7 +162,7 @@ func TestBatchAnswersEachRequestUnderItsOwnDefinition(t *testing.T) {
 	r := &responder{getTime: time.Now, auditLog: audit.NewMemoryLog(), metrics: newMetrics(nil)}
 	r.current.Store(&replyCache{version: &versions.Loaded{Version: version}})
 	states, expected := stateWriter{}, stateWriter{}
-	batch := &requestBatch{responder: r, writer: states}
+	batch := &requestBatch{responder: r, stream: &follower{}, writer: states}
 	for id := range uint64(20) {
 		request := wire.Request{ID: id, Parts: []wire.Part{{ProfileKey: []byte(getGroupKey(1 + int(id%2)))}}}
 		switch expected[id] = evidence.Missing; id % 5 {

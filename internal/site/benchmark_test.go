@@ -72,7 +72,8 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	conn, err := warm.runtime.Endpoint.Connect(t.Context(), transport.Peer{Name: peer.Name, Address: peer.Address}, nil)
 	require.NoError(t, err)
 	conn.SetQueueLimit(1 << 30)
-	index, batch := 0, &requestBatch{responder: r, writer: streamWriter{conn}}
+	stream := &follower{sender: conn}
+	index, batch := 0, &requestBatch{responder: r, stream: stream, writer: stream}
 	handleNext := func() {
 		if err := batch.addRequest(payloads[index%askCount]); err != nil {
 			t.Fatal(err)
@@ -141,7 +142,7 @@ func BenchmarkColdBatches(b *testing.B) {
 			r.ledger.SetLimits(ledger.Limits{SitePoints: 1 << 30})
 			require.NoError(b, r.ledger.Acquire(b.Context()))
 			r.current.Store(&replyCache{version: &versions.Loaded{Version: version}})
-			batches[index] = &requestBatch{responder: r, writer: discardingWriter{}}
+			batches[index] = &requestBatch{responder: r, stream: &follower{}, writer: discardingWriter{}}
 		}
 		start := time.Now()
 		for chunk := range slices.Chunk(payloads, batchSize) {

@@ -16,6 +16,9 @@ type pendingReply struct {
 	writer    ReplyWriter
 	request   wire.Request
 	cache     *replyCache
+	// parts holds the result of each part, as of receivedAt.
+	parts      []result
+	receivedAt time.Time
 	// messages follows the request's parts. That of a part is nil if the ledger has deferred it.
 	messages [profile.MaxStratumCount][]byte
 	// waitCount counts the undecided parts, plus 1 while more can follow.
@@ -23,21 +26,44 @@ type pendingReply struct {
 	needsRepeat, isDeferred atomic.Bool
 }
 
-// chargeParts takes the results of one request, and sends its reply once the ledger has decided those with a charge.
-func (r *responder) chargeParts(writer ReplyWriter, parts []result, cache *replyCache, now time.Time) {
-	reply := &pendingReply{responder: r, writer: writer, request: parts[0].request.Clone(), cache: cache}
-	reply.waitCount.Store(1)
-	r.ledger.SubmitTogether(func() {
-		for index := range parts {
-			if needsCharge(parts[index]) {
-				reply.waitCount.Add(1)
-				r.chargeAndSend(reply, &parts[index], now)
-			} else {
-				reply.messages[index] = parts[index].getMessage()
-			}
+// newPendingReply copies parts, which are the results of one request.
+func (r *responder) newPendingReply(writer ReplyWriter, parts []result, cache *replyCache, now time.Time) *pendingReply {
+	reply := &pendingReply{
+		responder: r, writer: writer, request: parts[0].request.Clone(), cache: cache,
+		parts: slices.Clone(parts), receivedAt: now,
+	}
+	for index := range reply.parts {
+		reply.parts[index].request = &reply.request
+	}
+	return reply
+}
+
+// submitCharges sends each of replies once the ledger has decided its parts. They share one sync.
+func submitCharges(replies []*pendingReply) {
+	if len(replies) == 0 {
+		return
+	}
+	replies[0].responder.ledger.SubmitTogether(func() {
+		for _, reply := range replies {
+			reply.submitParts()
 		}
 	})
-	reply.endWait()
+	for _, reply := range replies {
+		reply.endWait()
+	}
+}
+
+// submitParts must be followed by endWait.
+func (p *pendingReply) submitParts() {
+	p.waitCount.Store(1)
+	for index := range p.parts {
+		if needsCharge(p.parts[index]) {
+			p.waitCount.Add(1)
+			p.responder.chargeAndSend(p, &p.parts[index], p.receivedAt)
+		} else {
+			p.messages[index] = p.parts[index].getMessage()
+		}
+	}
 }
 
 // sendDeferral tells the relay, at most once, that the reply waits for the store or for a congested disk.

@@ -101,7 +101,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 		s.serveVersion(s.loaded, request.EvidenceVersion)
 		s.streams.setAttachRequest(&wire.AttachRequest{
 			Incarnation: request.Incarnation, EvidenceVersion: request.EvidenceVersion, DefinitionDigest: request.DefinitionDigest,
-			BoundExcess: request.BoundExcess, IsPaused: request.IsPaused,
+			BoundExcess: request.BoundExcess, IsPaused: request.IsPaused, AcceptsBatches: true,
 		})
 		if err := datadir.UpdateStateFile(filepath.Join(s.cfg.DataDir, datadir.RegisteredFileName), request.EvidenceVersion); err != nil {
 			s.logger.Warn("data_dir does not record the registered evidence version, so an import of an unchanged export needs the store", "error", err)

@@ -1,7 +1,6 @@
 package site
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/querytrace"
-	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
@@ -43,11 +41,14 @@ type responder struct {
 }
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request) {
-	r.answerRequests(writer, []wire.Request{*request}, nil)
+	submitCharges(r.answerRequests(writer, []wire.Request{*request}, nil, nil))
 }
 
-// answerRequests takes requests with one definition. It uses the capacity of buffer, and leaves it zeroed.
-func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, buffer []result) {
+// answerRequests takes requests with one definition. It writes the replies that need no charge, and appends the
+// others to charged, for submitCharges. It uses the capacity of buffer, and leaves it zeroed.
+func (r *responder) answerRequests(
+	writer ReplyWriter, requests []wire.Request, buffer []result, charged []*pendingReply,
+) []*pendingReply {
 	cache, now := r.current.Load(), r.getTime()
 	definitionID := requests[0].Definition
 	if cache != nil && len(cache.denied) > 0 {
@@ -63,35 +64,30 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		isDeferred = r.canDefer(now)
 	default: // A site that is stopping says nothing, so that a query that needs it waits for its restart.
 		r.metrics.countResults(results)
-		return
+		return charged
 	}
 	if isDeferred {
 		r.metrics.countResults(results)
 		sendDeferrals(writer, requests)
-		return
+		return charged
 	}
 	cache = cache.selectDefinition(definitionID)
 	if cache != nil {
 		r.prepareResults(cache, results, now)
 	}
 	r.metrics.countResults(results)
-	// The goroutine that was woken last runs first. On one processor, a fast commit
-	// therefore ends before the stream's writer starts, and the round's replies share one write.
-	for _, hasCharge := range [...]bool{false, true} {
-		remaining := results
-		for index := range requests {
-			request := &requests[index]
-			parts := remaining[:len(request.Parts)]
-			remaining = remaining[len(parts):]
-			switch {
-			case slices.ContainsFunc(parts, needsCharge) != hasCharge:
-			case hasCharge:
-				r.chargeParts(r.selectWriter(writer, request, now), parts, cache, now)
-			default:
-				r.writeReply(r.selectWriter(writer, request, now), request.ID, joinResults(parts))
-			}
+	remaining := results
+	for index := range requests {
+		request := &requests[index]
+		parts := remaining[:len(request.Parts)]
+		remaining = remaining[len(parts):]
+		if selected := r.selectWriter(writer, request, now); slices.ContainsFunc(parts, needsCharge) {
+			charged = append(charged, r.newPendingReply(selected, parts, cache, now))
+		} else {
+			r.writeReply(selected, request.ID, joinResults(parts))
 		}
 	}
+	return charged
 }
 
 func needsCharge(part result) bool { return part.outcome == outcomeReleased }
@@ -134,7 +130,7 @@ func (r *responder) writeReply(writer ReplyWriter, requestID uint64, encoded []b
 	writer.WriteReply(requestID, encoded)
 }
 
-// ReplyWriter takes the reply to a request. WriteReply must not block or modify encoded.
+// ReplyWriter takes the reply to a request. WriteReply must not block or modify encoded, and may retain it.
 type ReplyWriter interface {
 	WriteReply(requestID uint64, encoded []byte)
 }
@@ -142,17 +138,4 @@ type ReplyWriter interface {
 // deferralWriter is a ReplyWriter whose receiver understands wire.KindDeferral.
 type deferralWriter interface {
 	WriteDeferral(requestID uint64)
-}
-
-// streamWriter has the size of a pointer, so its conversion to ReplyWriter does not allocate.
-type streamWriter struct{ conn *transport.Conn }
-
-// WriteReply drops the reply if the stream is closed or full; the relay retransmits.
-func (w streamWriter) WriteReply(requestID uint64, encoded []byte) {
-	var prefix [2 * binary.MaxVarintLen64]byte
-	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], requestID, len(encoded)), encoded)
-}
-
-func (w streamWriter) WriteDeferral(requestID uint64) {
-	_ = w.conn.Send(wire.KindDeferral, wire.Marshal(requestID))
 }

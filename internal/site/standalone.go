@@ -33,7 +33,16 @@ func (r *StandaloneResponder) SetVersion(version *disclosure.Version) {
 	r.current.Store(cache)
 }
 
-// AcceptStream returns the handler of the messages of one stream, whose replies go to writer.
-func (r *StandaloneResponder) AcceptStream(writer ReplyWriter) transport.Handler {
-	return r.newStreamHandler(writer)
+// StreamWriter is the site's end of a stream.
+type StreamWriter interface {
+	ReplyWriter
+	deferralWriter
+	CheckInvariants() error
+}
+
+// AcceptStream returns the handler of the messages of one stream. Each reply passes through the result of wrap
+// before it is encoded for sender.
+func (r *StandaloneResponder) AcceptStream(sender wire.Sender, wrap func(StreamWriter) StreamWriter) transport.Handler {
+	stream := &follower{sender: sender}
+	return r.newStreamHandler(stream, wrap(stream))
 }

@@ -137,7 +137,8 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 		s.onMismatch() // Such a site never attaches, and a new stream may follow a restore of the store.
 	}
 	go s.attach(ctx, opened)
-	handler := s.responder.newStreamHandler(streamWriter{opened.conn})
+	following := &follower{sender: opened.conn, relayName: opened.conn.Peer().Name}
+	handler := s.responder.newStreamHandler(following, following)
 	handler.OnCall = func(call transport.Call, payload []byte) { s.onCall(ctx, call, payload) }
 	handler.OnClose = func(error) {
 		s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })

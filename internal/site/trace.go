@@ -9,7 +9,7 @@ import (
 
 // tracedWriter takes the reply to one request of a sampled query.
 type tracedWriter struct {
-	streamWriter
+	*follower
 	responder              *responder
 	key                    querytrace.Key
 	receivedAt, computedAt time.Time
@@ -23,7 +23,7 @@ func (r *responder) selectWriter(writer ReplyWriter, request *wire.Request, rece
 		return writer
 	}
 	key := querytrace.ReadKey(request.QueryHash[:])
-	if stream, isStream := writer.(streamWriter); isStream && r.trace.IsSampled(key) {
+	if stream, isStream := writer.(*follower); isStream && r.trace.IsSampled(key) {
 		return &tracedWriter{stream, r, key, receivedAt, r.getTime(), r.totalSyncTime.Load()}
 	}
 	return writer
@@ -33,8 +33,8 @@ func (w *tracedWriter) WriteReply(requestID uint64, encoded []byte) {
 	r := w.responder
 	wait := r.getTime().Sub(w.computedAt)
 	syncTime := min(time.Duration(r.totalSyncTime.Load()-w.initialSyncTime), wait)
-	w.streamWriter.WriteReply(requestID, encoded)
+	w.follower.WriteReply(requestID, encoded)
 	r.trace.Write(querytrace.Record{Key: w.key, SiteReply: &querytrace.SiteReply{
-		Relay: w.conn.Peer().Name, RequestID: requestID, Compute: w.computedAt.Sub(w.receivedAt), CommitWait: wait - syncTime, Sync: syncTime,
+		Relay: w.relayName, RequestID: requestID, Compute: w.computedAt.Sub(w.receivedAt), CommitWait: wait - syncTime, Sync: syncTime,
 	}})
 }

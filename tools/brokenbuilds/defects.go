@@ -118,6 +118,19 @@ var defects = []defect{
 		bug: []patch{{"internal/coordinator/relay/round.go", "case state.isDeferred:", "case false:"}},
 	},
 	{
+		name: "stale-reference", scenario: scenario{simulationPackage, "TestStreamSchedules"}, promise: "disclosure",
+		// A site refers to the slot's last reply, although its evidence or its budget has changed.
+		bug: []patch{{"internal/site/follower.go", "digest == s.lastDigest", "s.lastDigest != (replyDigest{})"}},
+	},
+	{
+		name: "slot-without-generation", scenario: scenario{simulationPackage, "TestStreamSchedules"}, promise: "protocol",
+		// A relay does not define a slot again after an eviction, so the site refers to its reply for the evicted profile.
+		bug: []patch{{
+			"internal/coordinator/relay/follower.go",
+			"stream.generations[s.slot.index] != s.slot.generation", "stream.generations[s.slot.index] == 0",
+		}},
+	},
+	{
 		name: "release-for-another-query", promise: "disclosure",
 		// The sites see, and log, one query for each profile.
 		bug: []patch{{"internal/coordinator/entry/strata.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},

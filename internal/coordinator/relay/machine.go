@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,8 @@ type Settings struct {
 	MinRoundInterval time.Duration
 	// SecondPathRate is the number of gathers a second up to which the relay has spare credit.
 	SecondPathRate float64
+	// SlotCount replaces wire.SlotCount unless it is 0. It must not be larger.
+	SlotCount int
 	// OnUnrequestedReply reports a site's reply to a request that it was not sent.
 	OnUnrequestedReply func(siteName string)
 	// Trace is nil while the trace of queries is off. The machine only writes to it, so it changes no message.
@@ -51,15 +54,18 @@ type Machine struct {
 	oldestID, lastID uint64
 	// active holds the scatters that have a timer, oldest first. free holds closed ones, for their buffers.
 	active, free []*scatter
+	slots        slotTable
+	// numberedSites holds the sites that have ever attached.
+	numberedSites []*site
+	// openBatches holds the streams that have a batch to send at the end of the current call.
+	openBatches []*Stream
 	rounds
 	deferredResponses
 	recovery
-	// message, request and reply are buffers.
-	message wire.MessageBuffer
-	request wire.Request
-	reply   wire.RelayedReply
-	// prefetchSum keeps the compiler from removing the loads of prefetchScatters.
-	prefetchSum byte
+	// The remaining fields are buffers.
+	message, batchMessage wire.MessageBuffer
+	request               wire.Request
+	reply                 wire.RelayedReply
 }
 
 // EntryConn is a connection from an entry.
@@ -84,6 +90,7 @@ type target struct {
 func NewMachine(settings Settings) *Machine {
 	return &Machine{
 		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definitions.GetRequiredID()}),
+		slots:    newSlotTable(cmp.Or(settings.SlotCount, wire.SlotCount)),
 		scatters: make([]*scatter, maxScatterCount), oldestID: 1, deferredResponses: deferredResponses{flushAt: Never},
 		rounds: rounds{sendAt: Never, passAt: Never, wakeAt: Never, roundSchedule: roundSchedule{roundInterval: settings.MinRoundInterval}, spareCredit: settings.SecondPathRate},
 	}
@@ -142,7 +149,7 @@ func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, paylo
 		if err := m.request.ParseBody(gather.Body); err != nil {
 			return fmt.Errorf("a request is malformed: %w", err)
 		}
-		m.startScatter(source, &gather, len(m.request.Parts), now)
+		m.startScatter(source, &gather, &m.request, now)
 	case wire.KindWait:
 		var wait wire.Wait
 		if err := wire.Unmarshal(payload, &wait); err != nil {

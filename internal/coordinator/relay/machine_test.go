@@ -33,7 +33,8 @@ type fixture struct {
 	// gathers is indexed by query id.
 	gathers      []*sentGather
 	lastPresence wire.Presence
-	// slack, networkDelay and rosterSize are those of later gathers.
+	// parts, slack, networkDelay and rosterSize are those of later gathers.
+	parts               []wire.Part
 	rosterSize          uint32
 	slack, networkDelay time.Duration
 }
@@ -67,7 +68,7 @@ func (s *fakeSender) SetPacing(transport.Pacing) {}
 func (s *fakeSender) Close(cause error) { s.closeCause = cause }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, now: time.Second, Machine: NewMachine(Settings{
+	f := &fixture{t: t, now: time.Second, parts: []wire.Part{{}}, Machine: NewMachine(Settings{
 		Definitions: definitionSet, MinRoundInterval: roundInterval, SecondPathRate: 600,
 		OnUnrequestedReply: func(name string) { t.Errorf("unrequested reply of %s", name) },
 	})}
@@ -85,6 +86,9 @@ func (f *fixture) recordMessage(kind transport.Kind, payload []byte) {
 	sent := f.gathers[response.QueryID]
 	sent.responses = append(sent.responses, response)
 	require.NoError(f.t, wire.VisitItems(response.Items, len(sent.statuses), func(position int, status wire.ItemKind, _ []byte) {
+		if status >= wire.ItemToken {
+			return
+		}
 		if isFinal(sent.statuses[position]) {
 			f.t.Errorf("status %d follows the final status %d", status, sent.statuses[position])
 		}
@@ -97,7 +101,7 @@ func (f *fixture) sendGather(slot wire.PlanSlot, mode wire.GatherMode, siteNames
 	for _, name := range siteNames {
 		plan.Targets = append(plan.Targets, wire.Target{Name: name, Incarnation: 1})
 	}
-	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID(), Parts: []wire.Part{{}}})
+	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID(), Parts: f.parts})
 	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Slack: f.slack, Body: body, NetworkQueueingDelay: f.networkDelay}
 	sent := &sentGather{sentAt: f.now, statuses: make([]wire.ItemKind, len(siteNames)), latencies: make([]time.Duration, len(siteNames))}
 	f.gathers = append(f.gathers, sent)
@@ -122,6 +126,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 			next := f.pending[0]
 			f.now, f.pending = max(f.now, next.arrivalAt), f.pending[1:]
 			next.run()
+			require.NoError(f.t, f.CheckInvariants())
 		case wakeAt <= end:
 			f.now = max(f.now, wakeAt)
 			f.Tick(f.now)
@@ -157,7 +162,7 @@ func (f *fixture) attachSite(name string, incarnation uint64) *fakeSite {
 		s.requestTimes = append(s.requestTimes, f.now)
 		s.onRequest(require.Value(wire.ParseRequest(payload)).ID)
 	}
-	s.stream = require.Value(f.Attach(name, incarnation, s, f.now))
+	s.stream = require.Value(f.Attach(name, &wire.AttachRequest{Incarnation: incarnation}, s, f.now))
 	s.stream.SetRoundTrip(siteRoundTrip)
 	return s
 }

@@ -203,15 +203,15 @@ func (r *Relay) loadCatalogs(ctx context.Context) {
 // HasCatalogs reports whether the relay has read every catalog that it holds.
 func (r *Relay) HasCatalogs() bool { return r.holder.IsComplete() }
 
-func (r *Relay) addStream(site *siteConn, incarnation uint64) error {
+func (r *Relay) addStream(site *siteConn, request *wire.AttachRequest) error {
 	now := r.lock()
 	defer r.unlock()
 	name := site.conn.Peer().Name
 	// A connection that closes after this check is removed by its OnClose. The roster may have changed since the caller read the registration.
-	if err := cmp.Or(site.conn.Err(), r.roster.CheckIncarnation(name, incarnation)); err != nil {
+	if err := cmp.Or(site.conn.Err(), r.roster.CheckIncarnation(name, request.Incarnation)); err != nil {
 		return err
 	}
-	stream, err := r.machine.Attach(name, incarnation, site.conn, now)
+	stream, err := r.machine.Attach(name, request, site.conn, now)
 	if err == nil {
 		site.stream, r.attached[site] = stream, struct{}{}
 		stream.SetRoundTrip(site.conn.RoundTrip())

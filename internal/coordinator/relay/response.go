@@ -147,6 +147,10 @@ func (m *Machine) buildLookups(body []byte) []*coverage.Lookup {
 }
 
 func (m *Machine) sendResponse(s *scatter, now time.Duration) {
+	// Messages leave in the order of their causes, unless that would divide the batches of a large round.
+	if len(m.openBatches) > 0 && m.allowsPasses() {
+		m.sendBatches()
+	}
 	if entry := s.entry; entry.roundInterval != m.roundInterval {
 		entry.roundInterval = m.roundInterval
 		entry.sender.SetPacing(wire.NewPacing(wire.GetLinkInterval(m.roundInterval-m.MinRoundInterval, len(m.entries), 0)))

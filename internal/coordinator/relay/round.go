@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -94,6 +93,7 @@ func (m *Machine) Tick(now time.Duration) {
 		}
 		return !s.isActive
 	})
+	m.sendBatches()
 	if isPass {
 		m.earliestPassAt = now + m.MinRoundInterval
 	} else if m.RequestCount > previousCount {
@@ -192,7 +192,7 @@ func (m *Machine) getLateTime(s *scatter, stream *Stream, now time.Duration) tim
 
 // getSendTime returns when the next request is due. The interval doubles from the third request on.
 func (t *targetState) getSendTime(timeout time.Duration) time.Duration {
-	if t.requestCount == 0 {
+	if t.requestCount == 0 || t.isSkipped {
 		return 0
 	}
 	return t.lastSentAt + max(timeout, gather.RetransmissionGrace)<<min(max(t.requestCount-2, 0), 3)
@@ -208,6 +208,7 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 		return
 	}
 	state.requestCount++
+	state.isSkipped = false
 	// Half of the budget is reserved for the queries that wait for the site.
 	state.lastSentAt = now
 	if isRetransmission && (stream.acknowledgedID+1 < state.firstRequestID || stream.hasAdvancingQueue(now) && state.isQueued(stream) ||
@@ -215,8 +216,7 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 		return
 	}
 	requestID := stream.recordRequest(s.id, position, now)
-	query, requester, profile := wire.SplitRequestBody(s.body)
-	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), query...), requester, profile)
+	m.writeRequest(stream, s, requestID)
 	m.RequestCount++
 	if isRetransmission {
 		m.RetransmissionCount++

@@ -192,7 +192,7 @@ func TestOnlyTheNewestIncarnationIsHeard(t *testing.T) {
 	f.advanceTime(siteRoundTrip / 2)
 	f.attachSite("cloned", 2).onRequest = ignoreRequest
 	require.ErrorContains(t, original.closeCause, "newer stream")
-	_, err := f.Attach("cloned", 1, &fakeSender{}, f.now)
+	_, err := f.Attach("cloned", &wire.AttachRequest{Incarnation: 1}, &fakeSender{}, f.now)
 	require.ErrorContains(t, err, "incarnation 2")
 	f.Detach(original.stream, f.now)
 	f.advanceTime(gatherTime)
@@ -231,7 +231,7 @@ func TestRepeatedAttachKeepsTheRequestIDs(t *testing.T) {
 	site.onRequest = func(requestID uint64) { site.sendReply(requestID, 3*roundInterval) }
 	first := f.sendGather(wire.SlotFirstPath, wire.ModeWait, "a")
 	f.advanceTime(roundInterval)
-	site.stream, site.onRequest = require.Value(f.Attach("a", 1, site, f.now)), ignoreRequest
+	site.stream, site.onRequest = require.Value(f.Attach("a", &wire.AttachRequest{Incarnation: 1}, site, f.now)), ignoreRequest
 	second := f.sendGather(wire.SlotFirstPath, wire.ModeWait, "a")
 	f.advanceTime(gatherTime)
 	f.requireStatus(first, 0, wire.ItemReply, gatherTime)

@@ -20,7 +20,12 @@ type scatter struct {
 	isSufficient bool
 	body         []byte
 	partCount    int
-	targets      []target
+	// slot holds the template of body. encoded is the request for a batch, once for all sites:
+	// referenceLength bytes for a stream that has the slot, and then the form that defines it.
+	slot            *slot
+	encoded         []byte
+	referenceLength int
+	targets         []target
 	// states follows targets. awaitedCount counts those with ItemNone, lateCount those that are late or suspected,
 	// and pendingCount those without a final status.
 	states                                []targetState
@@ -59,6 +64,8 @@ type targetState struct {
 	wasRetransmitted        bool
 	// isDeferred is set once the site has said that its reply waits for the store.
 	isDeferred bool
+	// isSkipped is set from a wire.CodeSkipped until the next request.
+	isSkipped bool
 }
 
 func isFinal(status wire.ItemKind) bool {
@@ -84,7 +91,7 @@ func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 	}
 }
 
-func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, partCount int, now time.Duration) {
+func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, request *wire.Request, now time.Duration) {
 	m.closeExpired(now)
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
 	m.load.recordGather(source.rosterSizes[gather.Slot], now)
@@ -107,8 +114,8 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, partCount
 	m.lastID++
 	*s = scatter{
 		id: m.lastID, entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, mode: gather.Mode, tokens: gather.Tokens,
-		partCount: partCount,
-		body:      append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
+		partCount: len(request.Parts), encoded: s.encoded[:0],
+		body: append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
 		targets: targets, states: append(s.states[:0], make([]targetState, len(targets))...), awaitedCount: len(targets), pendingCount: len(targets),
 		boundTargets: source.boundPlans[gather.Slot], isSecondPath: gather.Slot == wire.SlotSecondPath,
 		isSufficient: m.load.requestsPerSecond >= minOnePathLoad && !hasLossyStream(targets, now),
@@ -120,6 +127,12 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, partCount
 		m.closeScatter(s)
 		return
 	}
+	s.slot = m.slots.findOrAdd(request)
+	batched := wire.BatchRequest{Slot: s.slot.index, QueryHash: request.QueryHash, Requester: request.Requester}
+	s.encoded = wire.AppendBatchRequest(s.encoded, &batched)
+	s.referenceLength = len(s.encoded)
+	batched.Template = s.slot.template
+	s.encoded = wire.AppendBatchRequest(s.encoded, &batched)
 	m.activate(s, now+gather.Slack)
 }
 
@@ -162,27 +175,9 @@ func (m *Machine) closeExpired(now time.Duration) {
 // closeScatter leaves an active scatter in m.active, from which the next Tick frees it.
 func (m *Machine) closeScatter(s *scatter) {
 	m.scatters[s.id%maxScatterCount], s.pendingCount = nil, 0
+	s.slot = nil
 	if !s.isActive {
 		m.free = append(m.free, s)
-	}
-}
-
-// prefetchCount is the number of replies whose cache misses prefetchScatters overlaps.
-const prefetchCount = 16
-
-const cacheLineBytes = 64
-
-// prefetchScatters loads what addReply will use for the requests of source from firstID on. A site replies
-// in order, and its relay's memory has left the processor's cache since the round. It changes no state.
-func (m *Machine) prefetchScatters(source *Stream, firstID uint64) {
-	for id := firstID; id < firstID+prefetchCount && id <= source.lastRequestID; id++ {
-		request := source.getRequest(id)
-		if s := m.findScatter(request.scatterID); s != nil {
-			m.prefetchSum += byte(s.states[request.position].status)
-			if spare := s.items[len(s.items):cap(s.items)]; len(spare) > 0 {
-				m.prefetchSum += spare[min(len(spare)-1, cacheLineBytes)]
-			}
-		}
 	}
 }
 
@@ -193,18 +188,22 @@ func (m *Machine) addDeferral(source *Stream, payload []byte, now time.Duration)
 	if err := wire.Unmarshal(payload, &requestID); err != nil || requestID == 0 || requestID > source.lastRequestID || source.lastRequestID-requestID >= requestHistoryCount {
 		return err
 	}
-	scatterID, _ := source.recordReply(requestID, now)
-	if s := m.findScatter(scatterID); s != nil {
-		s.states[source.getRequest(requestID).position].isDeferred = true
+	source.recordReplies(requestID, 1, now)
+	if s, position := m.findRequest(source, requestID); s != nil {
+		s.states[position].isDeferred = true
 	}
 	return nil
 }
 
-func (m *Machine) addReply(s *scatter, source *Stream, position int, message []byte, now time.Duration) {
-	state := &s.states[position]
-	if state.stream != source || isFinal(state.status) {
+func (m *Machine) addReply(source *Stream, requestID uint64, message []byte, now time.Duration) {
+	s, position := m.findRequest(source, requestID)
+	if s == nil {
 		return
 	}
+	if m.Trace != nil {
+		m.traceReply(s, source, requestID, now)
+	}
+	state := &s.states[position]
 	reply := &m.reply
 	reply.Parse(message, s.partCount)
 	if len(reply.Tokens) > 0 && !s.tokens.IsComplete() {

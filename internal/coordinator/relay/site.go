@@ -34,7 +34,7 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 	opened := &siteConn{conn: conn}
 	calls := &SiteCalls{
 		Store: r.Store, DefinitionDigest: r.definitionDigest, Site: conn.Peer(),
-		AddStream: func(incarnation uint64) error { return r.addStream(opened, incarnation) },
+		AddStream: func(request *wire.AttachRequest) error { return r.addStream(opened, request) },
 	}
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
@@ -134,7 +134,7 @@ type SiteCalls struct {
 	// Site comes from the connection's certificate.
 	Site transport.Identity
 	// AddStream starts the requests on the connection.
-	AddStream func(incarnation uint64) error
+	AddStream func(request *wire.AttachRequest) error
 }
 
 // Serve returns the result of one call.
@@ -229,7 +229,7 @@ func (c *SiteCalls) attachSite(ctx context.Context, request *wire.AttachRequest)
 		served := registration
 		served.BoundExcess = request.BoundExcess
 		if err = roster.Confirm(ctx, c.Store, c.Site.Name, &served); err == nil {
-			err = c.AddStream(request.Incarnation)
+			err = c.AddStream(request)
 		}
 	}
 	return registration, err

@@ -68,6 +68,9 @@ type sentRequest struct {
 	unacknowledgedCount uint64
 	// isIsolated is set if the last gather.MinSiteTimeout had no request of another scatter, so that a slow reply is not due to a queue.
 	isIsolated bool
+	// slot is nil unless the request awaits a wire.KindBatchReply. isDefinition is set if it has defined that slot.
+	isDefinition bool
+	slot         *slot
 }
 
 func (f *siteFlow) getRequest(id uint64) *sentRequest { return &f.requests[id%requestHistoryCount] }
@@ -135,30 +138,35 @@ func (f *siteFlow) recordRequest(scatterID uint64, position int, now time.Durati
 	for uint64(len(f.requests)) <= f.lastRequestID%requestHistoryCount {
 		f.requests = append(f.requests, sentRequest{})
 	}
-	*f.getRequest(f.lastRequestID) = sentRequest{scatterID, position, now, f.lastRequestID - f.acknowledgedID, isIsolated}
+	*f.getRequest(f.lastRequestID) = sentRequest{
+		scatterID: scatterID, position: position, sentAt: now,
+		unacknowledgedCount: f.lastRequestID - f.acknowledgedID, isIsolated: isIsolated,
+	}
 	f.unansweredSince = cmp.Or(f.unansweredSince, now)
 	return f.lastRequestID
 }
 
-// recordReply returns the scatter of a request that was sent, or 0 if it is too old. queueingDelay is negative
-// unless this is the first reply to its round: later ones may have waited for the disk, which a longer round would not speed up.
-func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID uint64, queueingDelay time.Duration) {
-	f.retryBudget.RecordResponse()
+// recordReplies takes the replies to requestCount consecutive requests of one write, of which requestID is the last.
+// queueingDelay is negative unless they are the first to their round: later ones may have waited for the disk,
+// which a longer round would not speed up.
+func (f *siteFlow) recordReplies(requestID uint64, requestCount int, now time.Duration) (queueingDelay time.Duration) {
+	for range requestCount {
+		f.retryBudget.RecordResponse()
+	}
 	f.hasTimedOut = f.hasTimedOut || f.isSilent(now)
 	f.unansweredSince, f.repliedAt = 0, now
-	if f.lastRequestID-requestID >= requestHistoryCount {
-		return 0, -1
+	firstID := requestID + 1 - uint64(requestCount)
+	if f.lastRequestID-firstID >= requestHistoryCount || requestID <= f.acknowledgedID {
+		return -1
 	}
-	request := f.getRequest(requestID)
-	if requestID <= f.acknowledgedID {
-		return request.scatterID, -1
-	}
+	request := *f.getRequest(requestID)
+	request.isIsolated = f.getRequest(firstID).isIsolated
 	isFirstOfRound, gap := request.sentAt != f.getRequest(f.acknowledgedID).sentAt, now-f.acknowledgedAt
 	if isFirstOfRound && f.lastLatency != 0 && now-request.sentAt > f.lastLatency+lossLatencyStep {
 		f.recordDelay(now)
 	}
 	latency := max(now-request.sentAt, 1)
-	f.window.recordReply(request, latency, f.lastLatency, now)
+	f.window.recordReply(&request, uint64(requestCount), latency, f.lastLatency, now)
 	if !f.window.hasOwnDelay() {
 		f.advancedAt = now
 	}
@@ -166,15 +174,15 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 	if !isFirstOfRound {
 		// One gap may be a write to the disk, so only a series of gaps raises the estimate.
 		f.serviceTime = min(gap, 4*f.serviceTime+100*time.Microsecond)
-		return request.scatterID, -1
+		return -1
 	}
 	// The rounds that a pause has held back arrive together, and count once.
 	queueingDelay = f.recordRound(now)
 	if gap < time.Millisecond {
-		return request.scatterID, -1
+		return -1
 	}
 	f.detectBacklog(queueingDelay, now)
-	return request.scatterID, queueingDelay
+	return queueingDelay
 }
 
 // detectBacklog takes lastLatency as that of a round that has queued for queueingDelay.

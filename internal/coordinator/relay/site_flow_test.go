@@ -22,7 +22,7 @@ func TestBacklogIsAQueueThatKeepsGrowing(t *testing.T) {
 		now := time.Second
 		for _, latencyMillis := range append([]int{20}, test.latenciesMillis...) {
 			requestID := stream.recordRequest(1, 0, now)
-			stream.recordReply(requestID, now+time.Duration(latencyMillis)*time.Millisecond)
+			stream.recordReplies(requestID, 1, now+time.Duration(latencyMillis)*time.Millisecond)
 			now += 100 * time.Millisecond
 		}
 		if hasBacklog := now < stream.backlogEndsAt; hasBacklog != test.expected {
@@ -43,7 +43,7 @@ func TestKnownIssueSlowRoundsCountAsTheSitesOwnDelay(t *testing.T) {
 		}
 		receiveRound := func(now time.Duration) {
 			for range roundSize {
-				stream.recordReply(stream.acknowledgedID+1, now)
+				stream.recordReplies(stream.acknowledgedID+1, 1, now)
 			}
 		}
 		sendRound(time.Second)

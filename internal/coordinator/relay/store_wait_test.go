@@ -52,7 +52,7 @@ func TestLoadingSiteIsDelayedUntilItsMessagesEnd(t *testing.T) {
 	require.Equal(t, len(f.lastPresence.DelayedSites), 0)
 
 	// A site that returns from an outage or a crash counts as failed until it attaches.
-	f.Detach(require.Value(f.Attach("crashed", 1, &fakeSender{onSend: func(transport.Kind, []byte) {}}, f.now+attachDelay)), f.now+attachDelay)
+	f.Detach(require.Value(f.Attach("crashed", &wire.AttachRequest{Incarnation: 1}, &fakeSender{onSend: func(transport.Kind, []byte) {}}, f.now+attachDelay)), f.now+attachDelay)
 	for _, name := range []string{"a", "crashed"} {
 		f.RecordLoading(name, f.now+attachDelay)
 	}

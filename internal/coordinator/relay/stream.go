@@ -15,6 +15,8 @@ import (
 // site outlives its streams, so that plans can refer to it.
 type site struct {
 	name string
+	// number is 0 until the site first attaches. It then selects the site's reply in each slot.
+	number int
 	// stream is nil while the site has none.
 	stream *Stream
 	// restartEndsAt is attachDelay after the site announced its stop at stoppedAt, or after the last report of a load that began before then.
@@ -32,6 +34,10 @@ type Stream struct {
 	unansweredPollCount   int
 	polledUnansweredSince time.Duration
 
+	// acceptsBatches is false for a site of network version 5.
+	acceptsBatches bool
+
+	follower
 	siteFlow
 }
 
@@ -51,18 +57,22 @@ func (t *target) findStream() *Stream {
 }
 
 // Attach makes sender the stream of a site, and closes its previous one.
-func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender, now time.Duration) (*Stream, error) {
+func (m *Machine) Attach(siteName string, request *wire.AttachRequest, sender wire.Sender, now time.Duration) (*Stream, error) {
 	attached := m.getSite(siteName)
-	if old := attached.stream; old != nil && old.incarnation > incarnation {
+	if old := attached.stream; old != nil && old.incarnation > request.Incarnation {
 		return nil, fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, siteName)
 	} else if old != nil && old.sender != sender {
 		old.sender.Close(fmt.Errorf("site %s opened a newer stream", siteName))
 	}
 	// A reply names only its request id, so a site that repeats the call on one connection must keep its numbering.
 	if attached.stream == nil || attached.stream.sender != sender {
-		attached.stream = &Stream{site: attached, sender: sender}
+		attached.stream = &Stream{site: attached, sender: sender, acceptsBatches: request.AcceptsBatches}
 	}
-	attached.stream.incarnation = incarnation
+	attached.stream.incarnation = request.Incarnation
+	if attached.number == 0 {
+		m.numberedSites = append(m.numberedSites, attached)
+		attached.number = len(m.numberedSites)
+	}
 	m.recordAttach(attached, now)
 	m.sendDefinitionState(attached.stream)
 	m.handleStreamChange(now)
@@ -155,7 +165,13 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 	if kind == wire.KindDeferral {
 		return m.addDeferral(source, payload, now)
 	}
-	if kind != wire.KindReply || source.site.stream != source {
+	if source.site.stream != source {
+		return nil
+	}
+	if kind == wire.KindBatchReply {
+		return m.addBatchReply(source, payload, now)
+	}
+	if kind != wire.KindReply {
 		return nil
 	}
 	requestID, reply, err := wire.SplitReply(payload)
@@ -166,18 +182,28 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 		m.OnUnrequestedReply(source.site.name)
 		return nil
 	}
-	if requestID%prefetchCount == 0 {
-		m.prefetchScatters(source, requestID)
-	}
-	scatterID, queueingDelay := source.recordReply(requestID, now)
-	if queueingDelay >= 0 {
+	m.acknowledge(source, requestID, 1, now)
+	m.addReply(source, requestID, reply, now)
+	return nil
+}
+
+// acknowledge records that the site has handled requestCount requests, of which requestID is the last.
+func (m *Machine) acknowledge(source *Stream, requestID uint64, requestCount int, now time.Duration) {
+	if queueingDelay := source.recordReplies(requestID, requestCount, now); queueingDelay >= 0 {
 		m.recordQueueingDelay(queueingDelay)
 	}
-	if s := m.findScatter(scatterID); s != nil {
-		if m.Trace != nil {
-			m.traceReply(s, source, requestID, now)
-		}
-		m.addReply(s, source, source.getRequest(requestID).position, reply, now)
+}
+
+// findRequest returns the scatter of a request that was sent on source and the site's position in it,
+// or nil if the site's reply to it no longer counts.
+func (m *Machine) findRequest(source *Stream, requestID uint64) (s *scatter, position int) {
+	if source.lastRequestID-requestID >= requestHistoryCount {
+		return nil, 0
 	}
-	return nil
+	request := source.getRequest(requestID)
+	s = m.findScatter(request.scatterID)
+	if s == nil || s.states[request.position].stream != source || isFinal(s.states[request.position].status) {
+		return nil, 0
+	}
+	return s, request.position
 }

@@ -42,7 +42,7 @@ func (w *requestWindow) getSize() uint64 {
 
 // recordReply uses that the site has answered request.unacknowledgedCount requests within latency,
 // which is a lower bound of its rate however it batches the replies. previousLatency is that of the last reply.
-func (w *requestWindow) recordReply(request *sentRequest, latency, previousLatency, now time.Duration) {
+func (w *requestWindow) recordReply(request *sentRequest, replyCount uint64, latency, previousLatency, now time.Duration) {
 	// A delay that remains once the queue has drained is the site's own.
 	if w.baseLatency == 0 || latency < w.baseLatency || request.isIsolated && w.isActive {
 		w.baseLatency = latency
@@ -64,7 +64,7 @@ func (w *requestWindow) recordReply(request *sentRequest, latency, previousLaten
 	size := min(max(request.unacknowledgedCount*uint64(ownLatency+flow.MaxQueueingDelay)/uint64(latency), 1), maxWindowSize)
 	// A site answers a round in one write, which on a narrow link is a silence. The window therefore at most doubles in a round trip.
 	if w.isActive {
-		size = min(size, w.size+1)
+		size = min(size, w.size+replyCount)
 	}
 	if latency > ownLatency+minQueueingDelay {
 		w.size, w.isActive, w.endsAt = size, true, now+backlogDuration

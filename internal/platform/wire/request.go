@@ -78,16 +78,21 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 //
 // A later field must follow that count, even if it is 0.
 func AppendRequestBody(buffer []byte, request *Request) []byte {
+	return appendFields(append(buffer, request.QueryHash[:]...), request, request.Requester)
+}
+
+// appendFields appends the fields that follow the query's hash.
+func appendFields(buffer []byte, request *Request, requester []byte) []byte {
 	first := &request.Parts[0]
-	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
+	buffer = append(buffer, request.Definition[:]...)
 	buffer = binary.AppendUvarint(buffer, first.encodeFlags()|encodeFlag(request.IsUnlimited))
-	buffer = first.appendFields(varint.AppendBytes(buffer, request.Requester))
+	buffer = first.appendKeyAndBounds(varint.AppendBytes(buffer, requester))
 	if len(request.Parts) > 1 {
 		buffer = varint.AppendCount(buffer, len(request.Parts)-1)
 	}
 	for _, part := range request.Parts[1:] {
 		buffer = binary.AppendUvarint(buffer, uint64(part.FallbackFor))
-		buffer = part.appendFields(binary.AppendUvarint(buffer, part.encodeFlags()))
+		buffer = part.appendKeyAndBounds(binary.AppendUvarint(buffer, part.encodeFlags()))
 	}
 	return buffer
 }
@@ -98,7 +103,7 @@ func (p *Part) encodeFlags() uint64 {
 	return flags | uint64(p.Demand.Sections)<<sectionsShift
 }
 
-func (p *Part) appendFields(buffer []byte) []byte {
+func (p *Part) appendKeyAndBounds(buffer []byte) []byte {
 	buffer = varint.AppendBytes(buffer, p.ProfileKey)
 	if p.Demand.IsCommon {
 		for _, value := range [...]int32{p.Demand.Floor, p.Demand.MaxTotalBound, p.Demand.MaxCoarseBound} {
@@ -108,7 +113,7 @@ func (p *Part) appendFields(buffer []byte) []byte {
 	return buffer
 }
 
-// readPart reads the result of appendFields.
+// readPart reads the result of appendKeyAndBounds.
 func readPart(reader *varint.Reader, flags uint64, fallbackFor PartMask) Part {
 	part := Part{ProfileKey: reader.ReadBytes(), FallbackFor: fallbackFor}
 	if flags&flagCommon != 0 {
@@ -149,11 +154,16 @@ func (r *Request) Parse(payload []byte) error {
 func (r *Request) ParseBody(body []byte) error {
 	reader := varint.NewReader(body)
 	copy(r.QueryHash[:], reader.ReadFixed(uint64(len(r.QueryHash))))
+	return r.readFields(&reader)
+}
+
+// readFields reads the result of appendFields.
+func (r *Request) readFields(reader *varint.Reader) error {
 	copy(r.Definition[:], reader.ReadFixed(uint64(len(r.Definition))))
 	flags := reader.ReadUint()
 	r.IsUnlimited = flags&flagUnlimited != 0
 	r.Requester = reader.ReadBytes()
-	r.Parts = append(r.Parts[:0], readPart(&reader, flags, 0))
+	r.Parts = append(r.Parts[:0], readPart(reader, flags, 0))
 	if reader.Len() == 0 {
 		return reader.Finish()
 	}
@@ -166,9 +176,9 @@ func (r *Request) ParseBody(body []byte) error {
 		if mask>>len(r.Parts) != 0 {
 			return fmt.Errorf("the mask %#b of part %d names a part that does not precede it", mask, len(r.Parts))
 		}
-		r.Parts = append(r.Parts, readPart(&reader, reader.ReadUint(), PartMask(mask)))
+		r.Parts = append(r.Parts, readPart(reader, reader.ReadUint(), PartMask(mask)))
 	}
-	return skipUnknownFields(&reader)
+	return skipUnknownFields(reader)
 }
 
 // SplitRequestBody divides a valid body into the piece that is new for each query, the piece that repeats for a

@@ -18,7 +18,7 @@ import (
 // The messages and calls on a stream that a site opens to a coordinator. A site
 // may make store calls at once; it receives requests only after KindAttach.
 const (
-	// KindRequest is a message from the coordinator: a Request.
+	// KindRequest is a message from the coordinator: a Request. KindBatch replaces it unless one end has network version 5.
 	KindRequest transport.Kind = iota
 	// KindReply is a message from the site: the request's id (AppendReplyPrefix), then for each part a token and an
 	// encoded evidence.Reply (AppendPart). A site that cannot answer yet replies later or never.
@@ -96,6 +96,8 @@ type AttachRequest struct {
 	// BoundExcess and IsPaused are those of the site's latest registration, which a restored store can lack.
 	BoundExcess int32 `cbor:",omitempty"`
 	IsPaused    bool  `cbor:",omitempty"`
+	// AcceptsBatches asks for KindBatch. A coordinator of network version 5 ignores it.
+	AcceptsBatches bool `cbor:",omitempty"`
 }
 
 // CatalogDescription locates and identifies the evidence.Bounds of an evidence version.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -31,19 +32,55 @@ func openReleaseTrace(path string, therapyCount int) (*releaseTrace, error) {
 func (t *releaseTrace) wrapHandler(site string, handler transport.Handler) transport.Handler {
 	onMessage := handler.OnMessage
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
-		if _, message, err := wire.SplitReply(payload); kind == wire.KindReply && err == nil {
-			_, encoded := wire.SplitToken(message)
-			if reply, err := evidence.ParseReply(encoded, t.therapyCount); err == nil && reply.State == evidence.Included {
-				for packet := &reply.Packet; packet != nil; packet = packet.Earlier {
-					if err := t.recordPacket(site, packet); err != nil {
-						return err
-					}
-				}
+		for _, message := range listReplies(kind, payload) {
+			if err := t.recordReply(site, message); err != nil {
+				return err
 			}
 		}
 		return onMessage(kind, payload)
 	}
 	return handler
+}
+
+// listReplies leaves out the references of a batch, whose bytes the stream has carried before.
+func listReplies(kind transport.Kind, payload []byte) (messages [][]byte) {
+	switch kind {
+	case wire.KindReply:
+		if _, message, err := wire.SplitReply(payload); err == nil {
+			messages = append(messages, message)
+		}
+	case wire.KindBatchReply:
+		batch, err := wire.ParseBatchReply(payload)
+		for index := 0; err == nil && index < batch.RequestCount; index++ {
+			if batch.GetCode(index) == wire.CodeChanged {
+				messages = append(messages, batch.ReadReply())
+			}
+		}
+	}
+	return messages
+}
+
+// recordReply tries each number of parts, because only the request has it. With a wrong one no packet is valid.
+func (t *releaseTrace) recordReply(site string, message []byte) error {
+	for partCount := 1; partCount <= profile.MaxStratumCount; partCount++ {
+		parts := make([][]byte, partCount)
+		if wire.SplitParts(message, parts) != nil {
+			continue
+		}
+		for _, part := range parts {
+			_, encoded := wire.SplitToken(part)
+			reply, err := evidence.ParseReply(encoded, t.therapyCount)
+			if err != nil || reply.State != evidence.Included {
+				continue
+			}
+			for packet := &reply.Packet; packet != nil; packet = packet.Earlier {
+				if err := t.recordPacket(site, packet); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // recordPacket writes without a buffer, so that a killed coordinator loses no line.

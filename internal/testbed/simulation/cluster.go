@@ -32,6 +32,8 @@ type cluster struct {
 	siteCallDelay time.Duration
 	// forcedDemand, unless it is zero, replaces the entries' estimates.
 	forcedDemand withholding.Demand
+	// slotCount is relay.Settings.SlotCount.
+	slotCount    int
 	hosts        []*host
 	storeNames   []string
 	stores       []*storeNode
@@ -62,6 +64,8 @@ type hospital struct {
 	node        *siteNode
 	clones      []*siteNode
 	budgetLimit uint64
+	// hasVersion5 makes the site take single requests in place of batches.
+	hasVersion5 bool
 	// importedVersion is the newest version that any of its disks has had, and registeredVersion the newest that it knows to be registered.
 	importedVersion, registeredVersion uint64
 

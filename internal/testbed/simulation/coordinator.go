@@ -86,6 +86,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 		}, c.listPeers()),
 		relay: relay.NewMachine(relay.Settings{
 			Definitions: definitionSet, MinRoundInterval: c.tuning.GetMinRoundInterval(), SecondPathRate: c.tuning.GetSecondPathRate(),
+			SlotCount:          c.slotCount,
 			OnUnrequestedReply: func(name string) { p.logf("%s excludes an unrequested reply of %s", p.Name, name) },
 		}),
 	}
@@ -166,7 +167,7 @@ type siteCallServer func(t *task, kind transport.Kind, payload []byte) (any, err
 func (c *coordinatorProcess) acceptSite(stream *siteStream) {
 	calls := &relay.SiteCalls{
 		Store: c.store, DefinitionDigest: definitionDigest, Site: stream.peer.Identity,
-		AddStream: func(incarnation uint64) error { return c.addStream(stream, incarnation) },
+		AddStream: func(request *wire.AttachRequest) error { return c.addStream(stream, request) },
 	}
 	stream.service = siteCallServer(func(t *task, kind transport.Kind, payload []byte) (any, error) {
 		if kind == wire.KindAttach {
@@ -193,13 +194,14 @@ func (c *coordinatorProcess) acceptSite(stream *siteStream) {
 	}
 }
 
-func (c *coordinatorProcess) addStream(stream *siteStream, incarnation uint64) error {
+func (c *coordinatorProcess) addStream(stream *siteStream, request *wire.AttachRequest) error {
+	incarnation := request.Incarnation
 	if stream.isClosed {
 		return errClosed
 	} else if err := c.roster.CheckIncarnation(stream.peer.Name, incarnation); err != nil {
 		return err
 	}
-	state, err := c.relay.Attach(stream.peer.Name, incarnation, stream.conn, c.getTime())
+	state, err := c.relay.Attach(stream.peer.Name, request, stream.conn, c.getTime())
 	if err != nil {
 		return err
 	}
@@ -226,6 +228,7 @@ func (c *coordinatorProcess) finishWork() {
 }
 
 func (c *coordinatorProcess) scheduleTick() {
+	c.checkInvariants(c.relay)
 	if wakeAt := c.relay.GetWakeTime(); wakeAt < c.tickAt {
 		c.tickAt = wakeAt
 		c.runAfter(wakeAt-c.getTime(), func() {

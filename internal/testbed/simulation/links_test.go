@@ -10,6 +10,20 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
+const tcpAndTLSHeaderBytes = 52 + 22
+
+// streamFormats differ in the bytes that a site sends, which decide what a narrow uplink does.
+// With one slot, most replies of a batch are whole.
+var streamFormats = map[string]func(*cluster){
+	"references": func(*cluster) {},
+	"one slot":   func(c *cluster) { c.slotCount = 1 },
+	"version 5": func(c *cluster) {
+		for _, h := range c.hospitals {
+			h.hasVersion5 = true
+		}
+	},
+}
+
 // In each of these tests the sites are healthy, so the checker rejects an escalation for them.
 
 func TestSiteIsAskedOnItsOnlyWorkingStream(t *testing.T) {
@@ -36,6 +50,21 @@ func TestSiteIsAskedOnItsOnlyWorkingStream(t *testing.T) {
 
 // The uplink carries a share of what two paths use. One path fits in 60% of it, and not in 20%.
 func TestBacklogOfANarrowUplinkSavesNoEscalation(t *testing.T) {
+	for name, setFormat := range streamFormats {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runNarrowUplinks(t, func(c *cluster) {
+				setFormat(c)
+				// References alone need 600 bytes/s, a tenth of which could not carry one TCP header each second.
+				if name == "references" {
+					c.hospitals[0].node.headerBytes = tcpAndTLSHeaderBytes
+				}
+			})
+		})
+	}
+}
+
+func runNarrowUplinks(t *testing.T, setFormat func(*cluster)) {
 	for _, test := range []struct {
 		percent       int
 		pauseDuration time.Duration
@@ -43,6 +72,7 @@ func TestBacklogOfANarrowUplinkSavesNoEscalation(t *testing.T) {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(*firstSeed, 3, datasetCount, nil)
+			setFormat(c)
 			site := c.hospitals[0].node
 			var settled []*response
 			require.NoError(t, c.runScenario(func(driver *task) {
@@ -265,11 +295,17 @@ func TestBlockedSyncOfASiteSavesNoEscalation(t *testing.T) {
 // listEscalatingSeeds returns those of seeds whose link schedule saves an escalation for lack of a healthy site.
 func listEscalatingSeeds(t *testing.T, seeds ...uint64) []uint64 {
 	return slices.DeleteFunc(seeds, func(seed uint64) bool {
-		violation := RunLinkSchedule(seed, nil).Violation
-		if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
-			t.Fatal(violation)
+		hasEscalation := false
+		for name, setFormat := range streamFormats {
+			s := newLinkSchedule(seed, nil)
+			setFormat(s.cluster)
+			violation := s.run(seed).Violation
+			if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
+				t.Fatalf("%s: %v", name, violation)
+			}
+			hasEscalation = hasEscalation || violation != nil
 		}
-		return violation == nil
+		return !hasEscalation
 	})
 }
 

@@ -39,7 +39,7 @@ type conn struct {
 	peer     *conn
 	handler  transport.Handler
 	isClosed bool
-	// service is what serves the peer's calls.
+	// service is what serves the peer's calls, or a site's streamRecorder.
 	service any
 	// callers are the tasks that wait for the peer.
 	callers []*task
@@ -63,7 +63,7 @@ func (c *conn) Send(kind transport.Kind, parts ...[]byte) error {
 	payload := slices.Concat(parts...)
 	c.traceBytes(payload)
 	c.byteCount += len(payload)
-	c.messageCount++
+	c.messageCount += countMessages(kind, payload)
 	c.sendFrame(frame{kind: kind, payload: payload})
 	return nil
 }
@@ -123,7 +123,11 @@ func (c *conn) receiveFrames(frames []frame) {
 func (c *conn) readFrames() {
 	frames := c.incoming
 	c.incoming, c.silentIntervalCount, c.silentPollCount = nil, 0, 0
-	c.spendTime(systemCallCost + c.extraSystemCallCost + time.Duration(len(frames))*(messageCost+c.extraMessageCost))
+	messageCount := 0
+	for index := range frames {
+		messageCount += countMessages(frames[index].kind, frames[index].payload)
+	}
+	c.spendTime(systemCallCost + c.extraSystemCallCost + time.Duration(messageCount)*(messageCost+c.extraMessageCost))
 	for _, received := range frames {
 		switch {
 		case c.isClosed:

@@ -53,7 +53,9 @@ type conditions struct {
 	blockedTargets []*host
 	// uplinkBytesPerSecond, unless it is 0, limits what the host sends on all its connections together.
 	uplinkBytesPerSecond int
-	lossProbability      float64
+	// headerBytes is what each write adds to its messages, on the uplink and in usage.
+	headerBytes     int
+	lossProbability float64
 	// lossBurstTime, unless it is 0, makes the host lose all or none of the packets that it sends in each such period.
 	lossBurstTime time.Duration
 	// isLossless exempts the host's connections from its peers' lossProbability.
@@ -166,6 +168,16 @@ func (p *process) runQueue() {
 	case hasCore:
 		p.quantumEndsAt = 0
 		p.sharedMachine.releaseCore()
+	}
+}
+
+// checkInvariants follows each event of a process that holds state.
+func (p *process) checkInvariants(state interface{ CheckInvariants() error }) {
+	if p.isUnchecked {
+		return
+	}
+	if err := state.CheckInvariants(); err != nil {
+		p.reportViolation("invariants", "%s: %v", p.Name, err)
 	}
 }
 

@@ -38,7 +38,11 @@ func RunRegionSchedule(seed uint64, log io.Writer) Result {
 
 // RunLinkSchedule is RunRegionSchedule with one of linkFaults.
 func RunLinkSchedule(seed uint64, log io.Writer) Result {
-	return (&schedule{cluster: newCluster(seed, 3+int(seed%3), 9+int(seed%7), log), leadingFaults: linkFaults}).run(seed)
+	return newLinkSchedule(seed, log).run(seed)
+}
+
+func newLinkSchedule(seed uint64, log io.Writer) *schedule {
+	return &schedule{cluster: newCluster(seed, 3+int(seed%3), 9+int(seed%7), log), leadingFaults: linkFaults}
 }
 
 func (s *schedule) run(seed uint64) Result {

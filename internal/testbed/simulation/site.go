@@ -92,6 +92,9 @@ func (n *siteNode) startSite(p *process) {
 }
 
 func (s *siteProcess) forwardSignals() {
+	for _, opened := range s.streams {
+		s.checkInvariants(opened.service.(*streamRecorder))
+	}
 	if len(s.ledger.CommitSignal) > 0 {
 		<-s.ledger.CommitSignal
 		s.commitWork.set()
@@ -156,6 +159,7 @@ func (s *siteProcess) reconcile() error {
 	}
 	status, _ := s.ledger.GetStatus()
 	served := wire.AttachRequest{Incarnation: status.Epoch, EvidenceVersion: s.node.versionNumber, DefinitionDigest: definitionDigest}
+	served.AcceptsBatches = !hospital.hasVersion5
 	if err != nil || s.attachRequest != nil && *s.attachRequest == served {
 		return err
 	}

@@ -79,7 +79,8 @@ func (c *conn) sendReset() {
 }
 
 func (c *conn) sendSegment(frames []frame) {
-	byteCount := 0
+	byteCount := c.headerBytes
+	c.byteCount += c.headerBytes
 	for index := range frames {
 		byteCount += len(frames[index].payload)
 	}

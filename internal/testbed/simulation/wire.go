@@ -7,6 +7,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -15,8 +16,9 @@ import (
 // stallDuration is that of the benchmark.
 const stallDuration = 5 * time.Second
 
-// streamRecorder passes each reply that leaves a site to the checker. It implements site.ReplyWriter.
+// streamRecorder passes each reply that leaves a site to the checker. It sees the bytes that a reference stands for.
 type streamRecorder struct {
+	site.StreamWriter
 	conn *conn
 	node *siteNode
 	// queryHashes holds the query of each unanswered request, by its id.
@@ -28,14 +30,45 @@ func hashQueryID(queryID string) wire.QueryHash {
 	return wire.QueryHash(digest[:])
 }
 
+// countMessages counts each request and each reply of a batch, so that batches do not hide the load of a site or a relay.
+func countMessages(kind transport.Kind, payload []byte) (count int) {
+	switch kind {
+	case wire.KindBatch:
+		require.Value(0, wire.VisitBatch(payload, func(uint64, wire.BatchRequest) error {
+			count++
+			return nil
+		}))
+		return count
+	case wire.KindBatchReply:
+		batch := require.Value(wire.ParseBatchReply(payload))
+		for index := range batch.RequestCount {
+			if code := batch.GetCode(index); code == wire.CodeChanged || code == wire.CodeUnchanged {
+				count++
+			}
+		}
+		return count
+	}
+	return 1
+}
+
 func (s *siteProcess) newStreamHandler(opened *conn) transport.Handler {
 	recorder := &streamRecorder{conn: opened, node: s.node, queryHashes: map[uint64]wire.QueryHash{}}
-	handler := s.responder.AcceptStream(recorder)
+	handler := s.responder.AcceptStream(opened, func(writer site.StreamWriter) site.StreamWriter {
+		recorder.StreamWriter = writer
+		return recorder
+	})
+	opened.service = recorder
 	handleMessage := handler.OnMessage
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
 		if kind == wire.KindRequest && !s.isUnchecked {
 			request := require.Value(wire.ParseRequest(payload))
 			recorder.queryHashes[request.ID] = request.QueryHash
+		}
+		if kind == wire.KindBatch && !s.isUnchecked {
+			require.Value(0, wire.VisitBatch(payload, func(requestID uint64, request wire.BatchRequest) error {
+				recorder.queryHashes[requestID] = request.QueryHash
+				return nil
+			}))
 		}
 		return handleMessage(kind, payload)
 	}
@@ -51,9 +84,10 @@ func (r *streamRecorder) WriteReply(requestID uint64, message []byte) {
 }
 
 func (r *streamRecorder) sendReply(requestID uint64, message []byte) {
-	if r.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, requestID, len(message)), message) != nil {
+	if r.conn.isClosed {
 		return
 	}
+	r.StreamWriter.WriteReply(requestID, message)
 	if r.node.isUnchecked {
 		return
 	}
@@ -61,8 +95,4 @@ func (r *streamRecorder) sendReply(requestID uint64, message []byte) {
 	_, encoded := wire.SplitToken(message)
 	r.node.recordReply(r.queryHashes[requestID], evidence.PeekReply(encoded))
 	delete(r.queryHashes, requestID)
-}
-
-func (r *streamRecorder) WriteDeferral(requestID uint64) {
-	_ = r.conn.Send(wire.KindDeferral, wire.Marshal(requestID))
 }
