@@ -18,6 +18,8 @@ const (
 	maxImmediateRepeatCount = 30
 	// maxStoredReplyBytes is above every valid reply. A longer one is truncated, and fails validation at the entry.
 	maxStoredReplyBytes = profile.MaxStratumCount * evidence.MaxReplyBytes
+	prefetchCount       = 16
+	cacheLineBytes      = 64
 )
 
 // follower is the state of the batches of one stream.
@@ -102,6 +104,9 @@ func (m *Machine) addBatchReply(source *Stream, payload []byte, now time.Duratio
 		m.acknowledge(source, batch.FirstRequestID+uint64(handledCount)-1, handledCount, now)
 	}
 	for index := range batch.RequestCount {
+		if index%prefetchCount == 0 {
+			m.prefetchRequests(source, batch.FirstRequestID+uint64(index), min(prefetchCount, batch.RequestCount-index))
+		}
 		if err := m.applyCode(source, &batch, index, now); err != nil {
 			return err
 		}
@@ -114,6 +119,23 @@ func (m *Machine) addBatchReply(source *Stream, payload []byte, now time.Duratio
 	}
 	m.sendBatches()
 	return nil
+}
+
+// prefetchRequests loads what applyCode will use for requestCount requests from firstID on, so that their cache misses
+// overlap. A relay's memory has left the processor's cache since the round. It changes no state.
+func (m *Machine) prefetchRequests(source *Stream, firstID uint64, requestCount int) {
+	for index := range uint64(requestCount) {
+		request := source.getRequest(firstID + index)
+		if reply, _ := request.slot.findReply(source.site.number); len(reply) > 0 {
+			m.prefetchSum += reply[0] + reply[min(len(reply)-1, cacheLineBytes)]
+		}
+		if s := m.findScatter(request.scatterID); s != nil {
+			m.prefetchSum += byte(s.states[request.position].status)
+			if spare := s.items[len(s.items):cap(s.items)]; len(spare) > 0 {
+				m.prefetchSum += spare[min(len(spare)-1, cacheLineBytes)]
+			}
+		}
+	}
 }
 
 // applyCode updates the slot of the request at index in batch, even if its scatter is closed, and passes its reply on.

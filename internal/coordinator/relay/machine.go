@@ -62,6 +62,8 @@ type Machine struct {
 	rounds
 	deferredResponses
 	recovery
+	// prefetchSum keeps the compiler from removing the loads of prefetchRequests.
+	prefetchSum byte
 	// The remaining fields are buffers.
 	message, batchMessage wire.MessageBuffer
 	request               wire.Request

@@ -76,8 +76,15 @@ func (t *slotTable) setReply(s *slot, siteNumber int, reply []byte) {
 	if missingCount := siteNumber + 1 - len(s.spans); missingCount > 0 {
 		s.spans = append(s.spans, make([]replySpan, missingCount)...)
 	}
-	s.spans[siteNumber] = replySpan{offset: uint32(len(s.replies)), length: uint32(len(reply)), isSet: true}
-	s.replies = append(s.replies, reply...)
+	span := &s.spans[siteNumber]
+	if len(reply) <= int(span.length) {
+		copy(s.replies[span.offset:], reply)
+	} else {
+		span.offset = uint32(len(s.replies))
+		s.replies = append(s.replies, reply...)
+	}
+	span.length = uint32(len(reply))
+	span.isSet = true
 	if t.isLive(s) {
 		t.byteCount += s.countBytes() - previousBytes
 		t.evictExcess()
