@@ -21,9 +21,6 @@ const (
 	referenceLoad     = 60_000
 	referenceInterval = 10 * time.Millisecond
 	intervalStep      = 10 * time.Millisecond
-	// Nearly every round of requests with several parts costs a site a commit too, so they make rounds up to twice as
-	// long. See journal/site-streams.md.
-	maxRequestWeight = 4
 	// After idleTime without a gather, a network of twice wire.ReferenceSiteCount sites or more starts with its longest rounds,
 	// because queueing shows an overload too late. They shorten with startTimeConstant unless replies queue.
 	idleTime          = time.Second
@@ -34,16 +31,15 @@ const (
 
 // networkLoad estimates the load from the planned gathers. A first-path relay gets one for every query.
 type networkLoad struct {
-	// weightPerSecond is requestsPerSecond with each request counted once for each part, up to maxRequestWeight.
-	requestsPerSecond, weightPerSecond float64
+	requestsPerSecond float64
 	// excessRequestCount is a leaky bucket that drains at congestedLoad. It shows a congestion before the mean does.
 	excessRequestCount   float64
 	siteCount            uint32
 	busySince, updatedAt time.Duration
 }
 
-// recordGather counts a query of partCount parts to siteCount sites.
-func (l *networkLoad) recordGather(siteCount uint32, partCount int, now time.Duration) {
+// recordGather counts a query to siteCount sites.
+func (l *networkLoad) recordGather(siteCount uint32, now time.Duration) {
 	if siteCount == 0 {
 		return
 	}
@@ -53,14 +49,12 @@ func (l *networkLoad) recordGather(siteCount uint32, partCount int, now time.Dur
 	drained := max(l.excessRequestCount-congestedLoad*(now-l.updatedAt).Seconds(), 0)
 	l.siteCount, l.excessRequestCount = siteCount, min(drained+float64(siteCount), 2*maxBurstExcess)
 	decay := math.Exp(-float64(now-l.updatedAt) / float64(loadTimeConstant))
-	weight := float64(siteCount) * float64(min(partCount, maxRequestWeight))
-	l.weightPerSecond = l.weightPerSecond*decay + weight/loadTimeConstant.Seconds()
 	l.requestsPerSecond, l.updatedAt = l.requestsPerSecond*decay+float64(siteCount)/loadTimeConstant.Seconds(), now
 }
 
 // getRoundInterval returns the least time between rounds that the load calls for.
 func (l *networkLoad) getRoundInterval() time.Duration {
-	interval := float64(referenceInterval) * math.Sqrt(l.weightPerSecond/referenceLoad)
+	interval := float64(referenceInterval) * math.Sqrt(l.requestsPerSecond/referenceLoad)
 	if sizeFactor := l.getSizeFactor(); sizeFactor > 1 {
 		decay := math.Exp(-float64(l.updatedAt-l.busySince) / float64(startTimeConstant))
 		interval = max(interval, float64(l.getMaxRoundInterval())*min(sizeFactor-1, 1)*decay)

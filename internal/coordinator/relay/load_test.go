@@ -112,15 +112,3 @@ func TestSkippedRequestIsRetransmittedWithinALongRound(t *testing.T) {
 	}
 	f.requireStatus(gathers[skippedID-1], 0, wire.ItemReply, 200*time.Millisecond)
 }
-
-func TestRequestsWithPartsAtMostDoubleTheRounds(t *testing.T) {
-	for partCount, expected := range map[int]time.Duration{1: intervalStep, 5: 2 * intervalStep, 12: 2 * intervalStep} {
-		var load networkLoad
-		for index := range 1000 {
-			load.recordGather(wire.ReferenceSiteCount, partCount, time.Duration(index)*time.Second/200)
-		}
-		if interval := load.getRoundInterval(); interval != expected || load.isExcessive() {
-			t.Errorf("%d parts give rounds of %v, expected %v and room for a second path", partCount, interval, expected)
-		}
-	}
-}

@@ -94,7 +94,7 @@ func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, request *wire.Request, now time.Duration) {
 	m.closeExpired(now)
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
-	m.load.recordGather(source.rosterSizes[gather.Slot], len(request.Parts), now)
+	m.load.recordGather(source.rosterSizes[gather.Slot], now)
 	m.recordNetworkDelay(gather.NetworkQueueingDelay, now)
 	m.updateRoundInterval()
 	targets := source.plans[gather.Slot]
