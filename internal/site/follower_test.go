@@ -98,7 +98,9 @@ func TestBatchReplyHasBytesOnlyWhereTheyChanged(t *testing.T) {
 	r.current.Store(nil)
 	relay.sendBatch(reference)
 	relay.expectCodes(wire.CodeChanged, wire.CodeSkipped)
-	expected := []evidence.State{evidence.Included, evidence.Included, evidence.Refused, evidence.Included, evidence.Refused}
+	expected := []evidence.State{
+		evidence.Included, evidence.Included, evidence.Refused, evidence.Included, evidence.Refused,
+	}
 	if !slices.Equal(relay.states, expected) {
 		t.Errorf("got the states %v, expected %v", relay.states, expected)
 	}

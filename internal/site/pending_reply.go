@@ -27,7 +27,9 @@ type pendingReply struct {
 }
 
 // newPendingReply copies parts, which are the results of one request.
-func (r *responder) newPendingReply(writer ReplyWriter, parts []result, cache *replyCache, now time.Time) *pendingReply {
+func (r *responder) newPendingReply(
+	writer ReplyWriter, parts []result, cache *replyCache, now time.Time,
+) *pendingReply {
 	reply := &pendingReply{
 		responder: r, writer: writer, request: parts[0].request.Clone(), cache: cache,
 		parts: slices.Clone(parts), receivedAt: now,

@@ -35,6 +35,7 @@ func (w *tracedWriter) WriteReply(requestID uint64, encoded []byte) {
 	syncTime := min(time.Duration(r.totalSyncTime.Load()-w.initialSyncTime), wait)
 	w.follower.WriteReply(requestID, encoded)
 	r.trace.Write(querytrace.Record{Key: w.key, SiteReply: &querytrace.SiteReply{
-		Relay: w.relayName, RequestID: requestID, Compute: w.computedAt.Sub(w.receivedAt), CommitWait: wait - syncTime, Sync: syncTime,
+		Relay: w.relayName, RequestID: requestID,
+		Compute: w.computedAt.Sub(w.receivedAt), CommitWait: wait - syncTime, Sync: syncTime,
 	}})
 }

@@ -123,8 +123,9 @@ var defects = []defect{
 		bug: []patch{{"internal/site/follower.go", "digest == s.lastDigest", "s.lastDigest != (replyDigest{})"}},
 	},
 	{
-		name: "slot-without-generation", scenario: scenario{simulationPackage, "TestStreamSchedules"}, promise: "protocol",
-		// A relay does not define a slot again after an eviction, so the site refers to its reply for the evicted profile.
+		name: "slot-without-generation", scenario: scenario{simulationPackage, "TestStreamSchedules"},
+		promise: "protocol",
+		// A relay does not define a slot again after an eviction, so the site answers for the evicted profile.
 		bug: []patch{{
 			"internal/coordinator/relay/follower.go",
 			"stream.generations[s.slot.index] != s.slot.generation", "stream.generations[s.slot.index] == 0",

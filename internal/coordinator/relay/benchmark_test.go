@@ -36,7 +36,8 @@ func benchmarkRound(b *testing.B, acceptsBatches bool, code wire.ReplyCode) {
 	for index := range machines {
 		m := NewMachine(Settings{Definitions: definitionSet, MinRoundInterval: roundInterval})
 		for _, target := range plan.Targets {
-			require.Value(m.Attach(target.Name, &wire.AttachRequest{Incarnation: 1, AcceptsBatches: acceptsBatches}, discardingSender{}, now))
+			request := &wire.AttachRequest{Incarnation: 1, AcceptsBatches: acceptsBatches}
+			require.Value(m.Attach(target.Name, request, discardingSender{}, now))
 		}
 		for range entryCount {
 			require.NoError(b, m.ReceiveFromEntry(m.AddEntry(discardingSender{}), wire.KindPlan, wire.Marshal(plan), now))
@@ -46,7 +47,8 @@ func benchmarkRound(b *testing.B, acceptsBatches bool, code wire.ReplyCode) {
 	var gathers [gatherCount][]byte
 	for index := range gathers {
 		request := wire.Request{Parts: []wire.Part{{ProfileKey: fmt.Appendf(nil, "%50d", index)}}}
-		gathers[index] = wire.AppendGather(nil, &wire.Gather{Remaining: gatherTime, Body: wire.AppendRequestBody(nil, &request)})
+		body := wire.AppendRequestBody(nil, &request)
+		gathers[index] = wire.AppendGather(nil, &wire.Gather{Remaining: gatherTime, Body: body})
 	}
 	var encoder wire.BatchReplyEncoder
 	message, reply := make([]byte, 100), []byte(nil)

@@ -155,7 +155,8 @@ func (m *Machine) applyCode(source *Stream, batch *wire.BatchReply, index int, n
 	case wire.CodeUnchanged:
 		reply, isFound := requested.findReply(source.site.number)
 		if !isFound {
-			return fmt.Errorf("site %s referred to a reply that it has not sent in slot %d", source.site.name, requested.index)
+			return fmt.Errorf("site %s referred to a reply that it has not sent in slot %d",
+				source.site.name, requested.index)
 		}
 		m.addReply(source, requestID, reply, now)
 	case wire.CodeSkipped, wire.CodeWaiting:

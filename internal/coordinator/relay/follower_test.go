@@ -175,7 +175,7 @@ func TestSiteThatSkipsEveryRequestTimesOutAndGetsFewRepeats(t *testing.T) {
 	}
 }
 
-// A slow sync is not the stream's latency. The relay would otherwise stop waiting for the site, whose replays are prompt.
+// A slow sync is not the stream's latency. The relay would otherwise stop waiting for the site's replays.
 func TestWaitingRepliesDoNotMakeASiteLateForOtherRequests(t *testing.T) {
 	f := newFixture(t)
 	f.attachBatchSite("other")

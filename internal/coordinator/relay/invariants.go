@@ -14,7 +14,8 @@ const checkedScatterCount = 8
 func (m *Machine) CheckInvariants() error {
 	if table := &m.slots; len(table.live) != len(table.byTemplate) || len(table.live) > table.indexCount ||
 		table.byteCount < 0 || table.byteCount > maxSlotBytes {
-		return fmt.Errorf("%d live slots have %d templates and %d bytes", len(table.live), len(table.byTemplate), table.byteCount)
+		return fmt.Errorf("%d live slots have %d templates and %d bytes",
+			len(table.live), len(table.byTemplate), table.byteCount)
 	}
 	for _, numbered := range m.numberedSites {
 		if numbered.stream == nil {
@@ -40,7 +41,8 @@ func (s *Stream) checkInvariants() error {
 	case s.batchPartCount > 0:
 		return errors.New("a batch was not sent")
 	case max(s.acknowledgedID, s.batchRepliedID) > s.lastRequestID:
-		return fmt.Errorf("the ids %d and %d follow the last request %d", s.acknowledgedID, s.batchRepliedID, s.lastRequestID)
+		return fmt.Errorf("the ids %d and %d follow the last request %d",
+			s.acknowledgedID, s.batchRepliedID, s.lastRequestID)
 	case !s.acceptsBatches || s.batchRepliedID == s.lastRequestID:
 		return nil
 	}

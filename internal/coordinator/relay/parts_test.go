@@ -27,7 +27,8 @@ func TestSiteWithARefusedPartOrNoReplyHasABoundForEachPart(t *testing.T) {
 		sent := f.sendGather(wire.SlotSingleUse, mode, "heard", "refusing", "offline")
 		f.advanceTime(gatherTime)
 		var positions []int
-		require.NoError(t, wire.VisitItems(sent.responses[0].Items, 3, func(position int, kind wire.ItemKind, data []byte) {
+		items := sent.responses[0].Items
+		require.NoError(t, wire.VisitItems(items, 3, func(position int, kind wire.ItemKind, data []byte) {
 			if bounds := make([]int32, 2); kind == wire.ItemBound && wire.ParseBounds(data, bounds) {
 				require.Equal(t, bounds[1], evidence.UnknownBound)
 				positions = append(positions, position)

@@ -57,7 +57,9 @@ func (t *target) findStream() *Stream {
 }
 
 // Attach makes sender the stream of a site, and closes its previous one.
-func (m *Machine) Attach(siteName string, request *wire.AttachRequest, sender wire.Sender, now time.Duration) (*Stream, error) {
+func (m *Machine) Attach(
+	siteName string, request *wire.AttachRequest, sender wire.Sender, now time.Duration,
+) (*Stream, error) {
 	attached := m.getSite(siteName)
 	if old := attached.stream; old != nil && old.incarnation > request.Incarnation {
 		return nil, fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, siteName)

@@ -42,7 +42,9 @@ func (w *requestWindow) getSize() uint64 {
 
 // recordReply uses that the site has answered request.unacknowledgedCount requests within latency,
 // which is a lower bound of its rate however it batches the replies. previousLatency is that of the last reply.
-func (w *requestWindow) recordReply(request *sentRequest, replyCount uint64, latency, previousLatency, now time.Duration) {
+func (w *requestWindow) recordReply(
+	request *sentRequest, replyCount uint64, latency, previousLatency, now time.Duration,
+) {
 	// A delay that remains once the queue has drained is the site's own.
 	if w.baseLatency == 0 || latency < w.baseLatency || request.isIsolated && w.isActive {
 		w.baseLatency = latency

@@ -35,8 +35,7 @@ type Request struct {
 type Part struct {
 	// ProfileKey is the Key of the canonical profile.
 	ProfileKey []byte
-	// Demand is zero before network version 4.
-	Demand withholding.Demand
+	Demand     withholding.Demand
 	// FallbackFor names earlier parts. Unless the site's reply to each of them is an abstention
 	// without a reason, it replaces this part's packet by such an abstention, at no charge.
 	FallbackFor PartMask

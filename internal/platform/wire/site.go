@@ -18,7 +18,8 @@ import (
 // The messages and calls on a stream that a site opens to a coordinator. A site
 // may make store calls at once; it receives requests only after KindAttach.
 const (
-	// KindRequest is a message from the coordinator: a Request. KindBatch replaces it unless one end has network version 5.
+	// KindRequest is a message from the coordinator: a Request.
+	// KindBatch replaces it unless one end has network version 5.
 	KindRequest transport.Kind = iota
 	// KindReply is a message from the site: the request's id (AppendReplyPrefix), then for each part a token and an
 	// encoded evidence.Reply (AppendPart). A site that cannot answer yet replies later or never.

@@ -30,7 +30,7 @@ func hashQueryID(queryID string) wire.QueryHash {
 	return wire.QueryHash(digest[:])
 }
 
-// countMessages counts each request and each reply of a batch, so that batches do not hide the load of a site or a relay.
+// countMessages counts each request and each reply of a batch, so that batches hide no load.
 func countMessages(kind transport.Kind, payload []byte) (count int) {
 	switch kind {
 	case wire.KindBatch:
