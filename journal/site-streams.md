@@ -19,8 +19,8 @@ The bitmap and the slots were built. The window failed the simulations, so the c
 | Bitmap | Two bits for each request: skipped, waiting, unchanged or changed. | The site compares bytes only after it has decided, charged and logged this request. |
 
 Since the site compares the finished reply, an import, withdrawal, pause, denial or changed demand needs no invalidation.
-A reply that has waited for the ledger travels by itself and changes no slot. Letting it change one would need a generation on the wire and an order between goroutines.
-The price is that a first release is usually sent whole twice.
+A reply that has waited for the ledger follows by itself, and uses its slot unless that was defined again meanwhile.
+At first such replies were always whole, which is simpler. A burst of first releases then became one write of 5 KB, and a pinned schedule with a narrow uplink saved an escalation.
 
 A site asks for batches when it attaches. The adapter for network version 5 is one branch in the relay's `writeRequest` and one function at the site.
 
@@ -51,7 +51,7 @@ and then 5 s of queries from the plain HTTP client. The check re-read every answ
 | | batches | 136, 0, 6 | 396, 370, 368 | 2,466, 632, 783 | 8.2, 8.0, 7.8 | 4.9, 4.8, 4.7 | 2.2, 2.1, 2.0 |
 
 **Batches save no measurable CPU for consultations, and the target of 45 ms is missed by almost half.** Near the capacity they save about 5% at the coordinators,
-and each run had a lower p99 than the one before it. These runs precede the limit on held batches.
+and each run had a lower p99 than the one before it. These runs precede the limit on held batches and the slots for late replies.
 
 | change by itself | result |
 |---|---|
@@ -71,7 +71,7 @@ Each row removes one mechanism, and runs the relay's tests and the simulations o
 | removed | result |
 |---|---|
 | The credits, for a window of eight writes | Eight tests fail. Behind a narrow uplink eight writes hold seconds of requests, and escalations are saved for a healthy site. A site with a delay of 1.2 to 1.6 s gets its requests too late, and calls fail. |
-| The retransmission budget | One pinned schedule with an uplink of 2,000 bytes/s saves an escalation. |
+| The retransmission budget | One pinned schedule with an uplink of 2,000 bytes/s saves an escalation. That is weak evidence, since any change of its trace can do so. |
 | The passes for retransmissions, and the estimate of the service time | Those simulations pass. The test of a skipped request in a long round fails, because a site of network version 5 sends no bitmap. Try again once that version is gone. |
 | The schedule of the rounds | Two of the relay's tests fail. Entries of both versions also pace by its result. |
 
@@ -93,6 +93,6 @@ With the credits, a site takes a subset of each round, so the open scatters serv
 1. **Epochs.** An entry sends one message with its pending gathers, in the form of `KindBatch`, with slots of its own. The relay maps an entry's slot to its slot once, and so saves the lookup of the template.
 2. **Reports.** A relay sends each entry one message for each round, with `BatchReplyEncoder`'s codes for each site of each gather, and the statuses and bounds as today's items.
 3. **References.** A slot gets a counter for each site's reply, which each change or erasure raises, and the counter that each entry last received. Equal counters give `CodeUnchanged`.
-   The rule of this stream then holds on both hops: a reply counts only with its code for this gather. A late reply stays whole, and a new connection starts without slots.
+   The rule of this stream then holds on both hops: a reply counts only with its code for this gather. A new connection starts without slots.
 4. **Totals.** The entry keeps the decoded packets of a slot and their sums, and subtracts the sites without a code.
 5. **Then delete** `KindRequest`, the passes, and the second path if a run with 1% loss allows it. The credits need another way to tell a queue from a delay first.

@@ -29,14 +29,24 @@ type follower struct {
 	firstID uint64
 	batch   []batchEntry
 	isHeld  bool
-	// owesReply is set from a wire.CodeWaiting until the next wire.KindReply.
+	// owesReply is set from a wire.CodeWaiting until the next reply outside a batch.
 	owesReply bool
+	// waiting holds the latest requests with wire.CodeWaiting, at their id modulo its length. lastID is the newest request.
+	waiting [wire.MaxLateRequestAge]waitingRequest
+	lastID  uint64
 }
 
 type followerSlot struct {
 	template []byte
 	// lastDigest is that of the reply that the relay holds, or zero.
 	lastDigest replyDigest
+	// definedAtID is the last request with a definition that a wire.KindBatchReply has covered.
+	definedAtID uint64
+}
+
+type waitingRequest struct {
+	id   uint64
+	slot uint32
 }
 
 // batchEntry is a request of the open batch.
@@ -76,6 +86,7 @@ func (f *follower) addRequest(requestID uint64, request *wire.BatchRequest) (tem
 	} else if len(request.Template) > 0 {
 		slot.template = bytes.Clone(request.Template)
 	}
+	f.lastID = requestID
 	if len(f.batch) == 0 {
 		f.firstID = requestID
 	}
@@ -103,11 +114,26 @@ func (f *follower) WriteReply(requestID uint64, encoded []byte) {
 		f.sendBatchReply()
 	}
 	if entry == nil {
-		f.owesReply = false
-		f.replyParts = [...][]byte{wire.AppendReplyPrefix(f.replyParts[0][:0], requestID, len(encoded)), encoded}
-		_ = f.sender.Send(wire.KindReply, f.replyParts[:]...)
-		f.replyParts[1] = nil
+		f.sendLateReply(requestID, encoded)
 	}
+}
+
+// sendLateReply uses the slot of a request that has waited, unless the slot has been defined again since.
+// Many requests for one profile can wait for the same sync.
+func (f *follower) sendLateReply(requestID uint64, encoded []byte) {
+	f.owesReply = false
+	waiting := &f.waiting[requestID%wire.MaxLateRequestAge]
+	isRecent := requestID != 0 && waiting.id == requestID && f.lastID-requestID < wire.MaxLateRequestAge
+	if isRecent && f.slots[waiting.slot].definedAtID <= requestID {
+		waiting.id = 0
+		f.encoder.Start(requestID, 1)
+		f.encoder.Add(f.slots[waiting.slot].applyEntry(requestID, &batchEntry{reply: encoded}), encoded)
+		f.message.SendOrClose(f.sender, wire.KindBatchReply, f.encoder.Payload)
+		return
+	}
+	f.replyParts = [...][]byte{wire.AppendReplyPrefix(f.replyParts[0][:0], requestID, len(encoded)), encoded}
+	_ = f.sender.Send(wire.KindReply, f.replyParts[:]...)
+	f.replyParts[1] = nil
 }
 
 // WriteDeferral implements deferralWriter.
@@ -146,9 +172,13 @@ func (f *follower) sendBatchReply() {
 		return
 	}
 	f.encoder.Start(f.firstID, len(f.batch))
-	for _, entry := range f.batch {
-		f.encoder.Add(f.slots[entry.slot].applyEntry(&entry), entry.reply)
-		f.owesReply = f.owesReply || !entry.isReady()
+	for index, entry := range f.batch {
+		requestID := f.firstID + uint64(index)
+		f.encoder.Add(f.slots[entry.slot].applyEntry(requestID, &entry), entry.reply)
+		if !entry.isReady() {
+			f.owesReply = true
+			f.waiting[requestID%wire.MaxLateRequestAge] = waitingRequest{requestID, entry.slot}
+		}
 	}
 	clear(f.batch) // The replies would keep a replaced arena from being freed.
 	f.batch = f.batch[:0]
@@ -156,9 +186,10 @@ func (f *follower) sendBatchReply() {
 }
 
 // applyEntry returns the code of entry, and changes s as that code will change the relay's slot.
-func (s *followerSlot) applyEntry(entry *batchEntry) wire.ReplyCode {
+func (s *followerSlot) applyEntry(requestID uint64, entry *batchEntry) wire.ReplyCode {
 	if entry.isDefinition {
 		s.lastDigest = replyDigest{}
+		s.definedAtID = requestID
 	}
 	if entry.reply == nil && entry.isWaiting {
 		return wire.CodeWaiting

@@ -116,7 +116,7 @@ func TestOnlyAFirstReleaseWaitsForTheCommit(t *testing.T) {
 	relay.expectCodes(wire.CodeWaiting, wire.CodeChanged, wire.CodeChanged)
 
 	require.NoError(t, r.commitCharges())
-	require.Equal(t, relay.lateReplyCount, 1)
+	relay.expectCodes(wire.CodeChanged)
 
 	// The next batch ends the hold of one that only waits, and is not held itself.
 	relay.sendBatch(defineSlot(2))
@@ -125,9 +125,20 @@ func TestOnlyAFirstReleaseWaitsForTheCommit(t *testing.T) {
 	relay.expectCodes(wire.CodeWaiting, wire.CodeWaiting)
 	relay.sendBatch(wire.BatchRequest{})
 	relay.expectCodes(wire.CodeUnchanged)
-	require.Equal(t, relay.lateReplyCount, 1)
 	require.NoError(t, r.commitCharges())
-	require.Equal(t, relay.lateReplyCount, 3)
+	relay.expectCodes(wire.CodeChanged, wire.CodeUnchanged)
+	require.Equal(t, relay.lateReplyCount, 0)
+}
+
+func TestLateReplyLeavesASlotAloneThatWasDefinedAgain(t *testing.T) {
+	t.Parallel()
+	r := newPartsResponder(t)
+	relay := newScriptedRelay(t, r)
+	relay.sendBatch(defineSlot(1), wire.BatchRequest{Slot: 1, Template: defineSlot(3).Template})
+	require.NoError(t, r.commitCharges())
+	relay.sendBatch(wire.BatchRequest{Slot: 1})
+	relay.expectCodes(wire.CodeWaiting, wire.CodeChanged, wire.CodeUnchanged)
+	require.Equal(t, relay.lateReplyCount, 1)
 }
 
 func TestLostBatchReplyClosesTheStream(t *testing.T) {

@@ -87,6 +87,10 @@ func (m *Machine) addBatchReply(source *Stream, payload []byte, now time.Duratio
 	if err != nil {
 		return fmt.Errorf("batch reply of site %s: %w", source.site.name, err)
 	}
+	if batch.RequestCount == 1 && source.isWaiting(batch.FirstRequestID) {
+		m.acknowledge(source, batch.FirstRequestID, 1, now)
+		return m.applyCode(source, &batch, 0, now)
+	}
 	unansweredCount := source.lastRequestID - source.batchRepliedID
 	if !source.acceptsBatches || batch.FirstRequestID != source.batchRepliedID+1 ||
 		uint64(batch.RequestCount) > unansweredCount || unansweredCount > requestHistoryCount {
@@ -121,6 +125,12 @@ func (m *Machine) addBatchReply(source *Stream, payload []byte, now time.Duratio
 	return nil
 }
 
+// isWaiting reports whether the last code of a request was wire.CodeWaiting.
+func (s *Stream) isWaiting(requestID uint64) bool {
+	return requestID != 0 && requestID <= s.batchRepliedID && s.lastRequestID-requestID < requestHistoryCount &&
+		s.getRequest(requestID).slot != nil
+}
+
 // prefetchRequests loads what applyCode will use for requestCount requests from firstID on, so that their cache misses
 // overlap. A relay's memory has left the processor's cache since the round. It changes no state.
 func (m *Machine) prefetchRequests(source *Stream, firstID uint64, requestCount int) {
@@ -145,6 +155,7 @@ func (m *Machine) applyCode(source *Stream, batch *wire.BatchReply, index int, n
 	requested := request.slot
 	request.slot = nil
 	if request.isDefinition {
+		request.isDefinition = false
 		requested.eraseReply(source.site.number)
 	}
 	switch batch.GetCode(index) {
@@ -159,7 +170,9 @@ func (m *Machine) applyCode(source *Stream, batch *wire.BatchReply, index int, n
 				source.site.name, requested.index)
 		}
 		m.addReply(source, requestID, reply, now)
-	case wire.CodeSkipped, wire.CodeWaiting:
+	case wire.CodeWaiting:
+		request.slot = requested
+	case wire.CodeSkipped:
 	}
 	return nil
 }

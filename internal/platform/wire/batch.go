@@ -12,19 +12,24 @@ import (
 //
 // A request names a slot, which holds its template: all of it but the query's hash and the requester. For each
 // slot both ends keep the site's last reply in a KindBatchReply, and a definition of the slot erases that reply.
-// No other message changes a slot, and the site answers the batches in order, so both ends apply the same changes
-// in the same order. The site decides, charges and logs each request, and only then compares the bytes.
+// No other message changes a slot, and each end applies a definition with the code of its request, so both
+// ends apply the same changes in the same order.
+// The site decides, charges and logs each request, and only then compares the bytes.
 const (
 	// KindBatch is a message from the relay: the id of its first request as a varint, and then results of
 	// AppendBatchRequest. The ids of a stream's requests are consecutive.
 	KindBatch transport.Kind = iota + 16
 	// KindBatchReply is the site's message for the next requests of one or more batches: the result of
-	// BatchReplyEncoder. A reply that it lacks may follow as a KindReply.
+	// BatchReplyEncoder. The reply to a request with CodeWaiting may follow in one of its own, unless the request is
+	// MaxLateRequestAge behind the newest or its slot has been defined again. Any other reply is a KindReply.
 	KindBatchReply
 )
 
 // SlotCount is the number of slots of a stream.
 const SlotCount = 1 << 13
+
+// MaxLateRequestAge counts requests.
+const MaxLateRequestAge = 512
 
 // BatchRequest is one request of a KindBatch. After VisitBatch, its slices alias the payload.
 type BatchRequest struct {
