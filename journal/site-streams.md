@@ -84,6 +84,7 @@ With the credits, a site takes a subset of each round, so the open scatters serv
   and catches the broken builds `stale-reference` and `slot-without-generation`.
 - The tests of narrow uplinks run with references, with one slot, and with version 5. The first takes a tenth of what the site uses, which was 61 bytes/s with references.
   One whole reply to a standby relay then took 3 s, and an escalation was saved, as in the known issue of a slow write. That variant now counts 74 bytes of headers for each write. The other two have the former model.
+- The pinned link schedules run with version 5 and with references. With one slot, seed 21019 meets that known issue too: one write of 5,424 bytes takes 2.7 s.
 - `TestOutageFailsNoQuery` still passes only for some traces. With seed 2 it failed three cases before this change, and seeds 2 to 6 failed one to six each with an early version of it.
   The slow queries mostly meet the return of the region: a restarted store node, or relays that attach again. A relay therefore keeps the order of its writes
   in small rounds, which left 39 of that test's 40 latency summaries unchanged.

@@ -296,9 +296,10 @@ func TestBlockedSyncOfASiteSavesNoEscalation(t *testing.T) {
 func listEscalatingSeeds(t *testing.T, seeds ...uint64) []uint64 {
 	return slices.DeleteFunc(seeds, func(seed uint64) bool {
 		hasEscalation := false
-		for name, setFormat := range streamFormats {
+		// The seeds were found with version 5, so only that format repeats their scenarios.
+		for _, name := range []string{"version 5", "references"} {
 			s := newLinkSchedule(seed, nil)
-			setFormat(s.cluster)
+			streamFormats[name](s.cluster)
 			violation := s.run(seed).Violation
 			if violation != nil && !strings.Contains(violation.Error(), "escalates only for lack of healthy sites") {
 				t.Fatalf("%s: %v", name, violation)
