@@ -31,9 +31,10 @@ type follower struct {
 	isHeld  bool
 	// owesReply is set from a wire.CodeWaiting until the next reply outside a batch.
 	owesReply bool
-	// waiting holds the latest requests with wire.CodeWaiting, at their id modulo its length. lastID is the newest request.
+	// waiting holds the latest requests with wire.CodeWaiting, at their id modulo its length.
 	waiting [wire.MaxLateRequestAge]waitingRequest
-	lastID  uint64
+	// lastID is that of the newest request.
+	lastID uint64
 }
 
 type followerSlot struct {

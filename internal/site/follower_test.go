@@ -37,9 +37,10 @@ func (s *scriptedRelay) SetPacing(transport.Pacing) {}
 func (s *scriptedRelay) Close(cause error) { s.closeCause = cause }
 
 func (s *scriptedRelay) Send(kind transport.Kind, parts ...[]byte) error {
-	if kind == wire.KindReply {
+	switch kind {
+	case wire.KindReply:
 		s.lateReplyCount++
-	} else if kind == wire.KindBatchReply {
+	case wire.KindBatchReply:
 		batch := require.Value(wire.ParseBatchReply(parts[0]))
 		for index := range batch.RequestCount {
 			s.codes = append(s.codes, batch.GetCode(index))
