@@ -50,7 +50,7 @@ and then 5 s of queries from the plain HTTP client. The check re-read every answ
 | queries, 3,500/s | before | 602, 6, 6 | 456, 378, 410 | failed, 1,344, 1,459 | 8.7, 8.0, 8.3 | 5.3, 4.9, 5.1 | 2.2, 2.0, 2.1 |
 | | batches | 136, 0, 6 | 396, 370, 368 | 2,466, 632, 783 | 8.2, 8.0, 7.8 | 4.9, 4.8, 4.7 | 2.2, 2.1, 2.0 |
 
-**Batches save no measurable CPU for consultations, and the target of 45 ms is missed by almost half.** Near the capacity they save about 5% at the coordinators,
+**Batches save no measurable CPU for consultations, and they take about 82 ms against a target of 45.** Near the capacity they save about 5% at the coordinators,
 and each run had a lower p99 than the one before it. These runs precede the limit on held batches and the slots for late replies.
 
 | change by itself | result |
@@ -85,7 +85,7 @@ With the credits, a site takes a subset of each round, so the open scatters serv
 - The tests of narrow uplinks run with references, with one slot, and with version 5. The first takes a tenth of what the site uses, which was 61 bytes/s with references.
   One whole reply to a standby relay then took 3 s, and an escalation was saved, as in the known issue of a slow write. That variant now counts 74 bytes of headers for each write. The other two have the former model.
 - The pinned link schedules run with version 5 and with references. With one slot, seed 21019 meets that known issue too: one write of 5,424 bytes takes 2.7 s.
-- `TestOutageFailsNoQuery` still passes only for some traces. With seed 2 it failed three cases before this change, and seeds 2 to 6 failed one to six each with an early version of it.
+- `TestOutageFailsNoQuery` still passes only for some traces. With seed 2 it failed three cases before this change, and seeds 2 to 6 failed one to eight each with an early version of it.
   The slow queries mostly meet the return of the region: a restarted store node, or relays that attach again. A relay therefore keeps the order of its writes
   in small rounds, which left 39 of that test's 40 latency summaries unchanged.
 
