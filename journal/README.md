@@ -105,6 +105,7 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [A site's stream: parts, batches and slots](site-streams.md) | current |
 | [Five entries at 400 sites](small-entry-tier.md) | current |
 | [Classifying a missing site](site-classification.md) | current |
 | [One owner of the entry's state](entry-executor.md) | current |
