@@ -112,7 +112,8 @@ func listFHIRFiles(root string, result *Result) ([]string, error) {
 		return nil
 	})
 	if err == nil && len(paths) == 0 {
-		err = errors.New("the directory has no .json or .ndjson file and no data_clinical_patient.txt; for a case file, give the path of the file")
+		err = errors.New("the directory has no .json or .ndjson file and no data_clinical_patient.txt; " +
+			"for a case file, give the path of the file; for tables, put all CSV files in it, without a subdirectory")
 	}
 	return paths, err
 }

@@ -111,7 +111,24 @@ func TestDeathOutsideThePatientIsCountedOrReviewed(t *testing.T) {
 	extended := resourceList{accountPatient.With("extension", newExtension("sterbedatum", "valueDate", "2020-11-01"))}
 	discharge := resourceList{newRecord("Encounter", "stay").With("status", "finished").
 		With("hospitalization", fhir.Object{"dischargeDisposition": newCoded(localSystem, "07")})}
+	newGermanDischarge := func(code string) resourceList {
+		const system = "http://fhir.de/CodeSystem/dkgev/EntlassungsgrundErsteUndZweiteStelle"
+		reason := fhir.Object{"system": system, "code": code}
+		parts := resourceList{{"url": "ErsteUndZweiteStelle", "valueCoding": reason}}
+		disposition := fhir.Object{"extension": newExtension("Entlassungsgrund", "extension", parts)}
+		return resourceList{discharge[0].With("hospitalization", fhir.Object{"dischargeDisposition": disposition})}
+	}
+	causeCondition := newRecord("Condition", "cause").With("code", newCoded(icd10System, "I21.9")).
+		With("category", resourceList{newCoded(snomedSystem, "16100001")}).With("onsetDateTime", "2020-02-01")
 	runAccountCases(t, map[string]accountCase{
+		"lost":                   {resources: newVitalStatus("2021-06-01", "A"), expected: unknown},
+		"declared lost":          {resources: resourceList{local}, mapping: `codes."VS: 2" = "lost"`, expected: unknown},
+		"German discharge":       {resources: newGermanDischarge("01"), expected: unchangedCourse},
+		"German death":           {resources: newGermanDischarge("07"), expected: unknown},
+		"undated cause of death": {resources: resourceList{causeCondition}, expected: unknown},
+		"recorded cause of death": {
+			resources: resourceList{causeCondition.With("recordedDate", "2020-11-01")}, expected: failed,
+		},
 		"ECOG 5": {
 			resources: resourceList{newCodedObservation("2020-11-01", newCoded("http://loinc.org", "89247-1"), nil).
 				With("valueInteger", 5)},

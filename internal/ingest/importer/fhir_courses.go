@@ -158,37 +158,8 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 	}
 	history.findings, history.unreadResults = chart.ListFindings(cancer), i.listUnreadResults(chart, cancer)
 	history.setRelapses(chart.ListRelapseDates(cancer))
-	i.checkUnreadDeath(history, chart.LatestUnread)
+	i.result.checkPossibleDeath(history, chart.LatestUnread.Day, chart.LatestUnread.Item, "Patient/"+chart.PatientID)
 	return history
-}
-
-// checkUnreadDeath counts the patient as alive only until the last contact if unread follows it within the longest
-// landmark of a treatment.
-func (i chartImporter) checkUnreadDeath(history *cancerHistory, unread mcode.UnreadRecord) {
-	const landmarkDayCount = 365
-	if unread.Item == nil || history.death.IsKnown || history.isDeathUndated {
-		return
-	}
-	lastContact := history.lastContact
-	var lastStart timeline.Date
-	for _, administration := range history.administrations {
-		lastStart = timeline.SelectLater(lastStart, administration.Start)
-		if !administration.IsOrder {
-			lastContact = timeline.SelectLater(lastContact, administration.Start)
-			lastContact = timeline.SelectLater(lastContact, administration.End)
-		}
-	}
-	for _, assessment := range history.assessments {
-		lastContact = timeline.SelectLater(lastContact, assessment.Date)
-	}
-	if unread.Day.IsAtOrBefore(lastContact) || lastStart.AddDays(landmarkDayCount).IsAtOrBefore(lastContact) {
-		return
-	}
-	location := "Patient/" + history.patientID
-	history.isDeathUndated = true
-	i.result.Review.AddOccurrences(unread.Item, location, history.patientID, 0)
-	i.result.addNote(location, "an unread Observation follows the last contact and can be a death, "+
-		"so the patient counts as alive only until that contact")
 }
 
 // listUnreadResults returns the value of cancerHistory.unreadResults for cancer, in any order.

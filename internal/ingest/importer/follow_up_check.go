@@ -157,7 +157,9 @@ func (c *followUpCheck) run() {
 	groups := slices.SortedFunc(maps.Keys(tallies), func(a, b courseGroup) int {
 		return cmp.Or(strings.Compare(a.tissue, b.tissue), strings.Compare(a.treatment, b.treatment))
 	})
-	finders := []func(courseGroup, *followUpTally) *followUpFault{c.findLostSurvivors, c.findLostDeaths}
+	finders := []func(courseGroup, *followUpTally) *followUpFault{
+		c.findLostSurvivors, c.findLostDeaths, findUndatedDeaths,
+	}
 	for _, findFault := range finders {
 		for _, group := range groups {
 			if fault := findFault(group, tallies[group]); fault != nil {
@@ -272,11 +274,19 @@ func (c *followUpCheck) findLostDeaths(group courseGroup, tally *followUpTally) 
 	if cause != "" && c.canOmitDeaths() {
 		return &followUpFault{cause, adviceDeclare, true}
 	}
-	cause = describeBias(group, tally, undatedHaveDied, maxShownBias, "have an undated or unknown death")
-	if cause != "" {
-		return &followUpFault{cause, "export the dates of death", false}
-	}
 	return nil
+}
+
+// findUndatedDeaths returns nil unless the deaths without a date, or the unknown statuses, can move the rate of group.
+func findUndatedDeaths(group courseGroup, tally *followUpTally) *followUpFault {
+	const condition = "have an undated or unknown death"
+	cause := cmp.Or(describeBias(group, tally, undatedHaveDied, maxShownBias, condition),
+		describeBias(group, tally, undatedHaveSurvived, maxPossibleBias, condition))
+	if cause == "" {
+		return nil
+	}
+	const advice = "export the dates of death, and answer the review items of [vital_status] and [codes]"
+	return &followUpFault{cause, advice, false}
 }
 
 // canOmitDeaths reports whether an unrecorded death can be why a patient has no later contact.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -59,6 +60,8 @@ const (
 	lostHaveDied
 	// undatedHaveDied: a death without a date has followed the last contact closely.
 	undatedHaveDied
+	// undatedHaveSurvived: such a death has followed the landmark, or a patient with an unknown status is alive.
+	undatedHaveSurvived
 	scenarioCount
 )
 
@@ -94,6 +97,7 @@ func (t *followUpTally) addCourse(intervalEnds []int32, observation timeline.Obs
 	case observation.End == timeline.EndsWithEvent || dayCount >= landmark:
 	case observation.End == timeline.EndsWithUndatedDeath:
 		recount(undatedHaveDied, dayCount, true)
+		recount(undatedHaveSurvived, max(dayCount, cmp.Or(exportEnd, timeline.NewDay(landmark)).First), false)
 	case timeline.NewDay(dayCount + timeline.MaxVisitInterval).IsBefore(exportEnd):
 		recount(lostAreEventFree, exportEnd.First, false)
 		recount(lostHaveDied, dayCount, true)

@@ -326,10 +326,20 @@ func TestVitalStatus(t *testing.T) {
 		}
 	}
 	result, err := readCaseText(t, newDatedFile(withoutDeath, "0,300,0", "0,300,1"), "")
-	requireError(t, getRefusal(result, err), "the mapping lacks [vital_status]")
+	require.NoError(t, getRefusal(result, err))
+	require.Equal(t, formatOutcomes(result), "SS- SS-")
+	requireReviewKeys(t, result.ReviewEntries, "vital_status.0,vital_status.1")
 	rows := strings.Fields(strings.Repeat("0,,500,alive 0,,500,alive 0,200,200,dead 0,,200,dead ", 10))
 	result = require.Value(readCaseText(t, newDatedFile(withDeath, rows...), ""))
 	requireRemark(t, result.Notes, "export", "withholds alive_12m: 10 of 40 courses have an undated or unknown death")
+}
+
+func TestUnknownStatusesDoNotLeaveOnlyTheDeaths(t *testing.T) {
+	rows := strings.Fields(strings.Repeat("0,,60,0 0,,60,0 0,150,60,1 ", 10))
+	result, err := readCaseText(t, newDatedFile("start_day,death_day,last_contact_day,vital_status", rows...), "")
+	require.NoError(t, getRefusal(result, err))
+	require.Equal(t, formatOutcomes(result), strings.TrimSpace(strings.Repeat("S-- ", 30)))
+	requireRemark(t, result.Notes, "export", "withholds alive_12m: 20 of 30 courses have an undated or unknown death")
 }
 
 func TestTreatmentsThatLagBehindTheRegisterGiveNoLaterOutcome(t *testing.T) {

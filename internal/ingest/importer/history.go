@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mcode"
+	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
@@ -59,6 +60,38 @@ func (h *cancerHistory) setRelapses(dates []timeline.Date) {
 			administration.Relapse = dates[count-1]
 		}
 	}
+}
+
+// checkPossibleDeath counts the patient as alive only until the last contact, if a record that can be the death follows
+// that contact on day, and the contact precedes the longest landmark of a treatment. item is that of an unread
+// record, and nil for one that says that the patient is lost.
+func (r *Result) checkPossibleDeath(history *cancerHistory, day timeline.Date, item *review.Item, location string) {
+	const landmarkDayCount = 365
+	if !day.IsKnown || history.death.IsKnown || history.isDeathUndated {
+		return
+	}
+	lastContact := history.lastContact
+	var lastStart timeline.Date
+	for _, administration := range history.administrations {
+		lastStart = timeline.SelectLater(lastStart, administration.Start)
+		if !administration.IsOrder {
+			lastContact = timeline.SelectLater(lastContact, administration.Start)
+			lastContact = timeline.SelectLater(lastContact, administration.End)
+		}
+	}
+	for _, assessment := range history.assessments {
+		lastContact = timeline.SelectLater(lastContact, assessment.Date)
+	}
+	if day.IsAtOrBefore(lastContact) || lastStart.AddDays(landmarkDayCount).IsAtOrBefore(lastContact) {
+		return
+	}
+	history.isDeathUndated = true
+	cause := "the patient is lost after the last contact"
+	if item != nil {
+		cause = "an unread record follows the last contact and can be a death"
+		r.Review.AddOccurrences(item, location, history.patientID, 0)
+	}
+	r.addNote(location, cause+", so the patient counts as alive only until that contact")
 }
 
 // unreadResult is the first result of one gene and kind of test that is left out, but can be an alteration.

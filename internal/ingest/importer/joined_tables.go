@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +18,7 @@ import (
 // This file reads a case file whose columns are spread over the CSV files of a directory. A file with a drug holds
 // treatments. Each other file adds its columns to the treatments of its patient, or of its patient's tumor_id.
 //
-// Invariant: a value is joined only if all matching rows agree on it, and an absent row never stands for a survivor.
+// Invariant: a value is joined only if all matching rows of its file agree on it. joined_follow_up.go has the deaths.
 
 func isTableName(name string) bool {
 	isHidden := strings.HasPrefix(filepath.Base(name), ".")
@@ -32,10 +31,7 @@ type tableFile struct {
 	name, path string
 	// rowsByKey is nil for treatments. Its keys are results of getKey.
 	rowsByKey map[string]*joinedRow
-	// listsSurvivors is false for a list of deaths, in which a patient without a row is expected.
-	listsSurvivors bool
-	// absentIDs holds the treated patients without a row, in a table with deaths.
-	absentIDs map[string]bool
+	followUps followUpIndex
 }
 
 // joinedRow holds the values that the rows of one key have.
@@ -69,10 +65,12 @@ type joinedTables struct {
 	treatments, lookups []*tableFile
 	columns             columnSet
 	expectedRowCount    int
+	// isTreated holds the ids of the treatments that have been added.
+	isTreated map[string]bool
 }
 
 func readJoinedTables(root string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
-	j := &joinedTables{files: files, terms: terms, result: result}
+	j := &joinedTables{files: files, terms: terms, result: result, isTreated: map[string]bool{}}
 	err := WalkExport(root, func(name string, entry fs.DirEntry) error {
 		if entry.IsDir() || !isTableName(name) {
 			result.addNote(name, "the file is not read")
@@ -126,7 +124,6 @@ func (j *joinedTables) addHeader(name, path string) error {
 		return j.files.addSizes(path)
 	}
 	file.rowsByKey = map[string]*joinedRow{}
-	file.absentIDs = map[string]bool{}
 	hasValues := false
 	for column, isPresent := range file.columns {
 		if isPresent && isCourseColumn(column) {
@@ -208,17 +205,23 @@ func (j *joinedTables) addLookupRow(file *tableFile, number int, values *record)
 		j.result.addDropped(getLocation(), describeMissingID(values[columnPatientID]))
 		return
 	}
-	death := cmp.Or(values[firstDayColumn+dateDeath], values[firstDateColumn+dateDeath])
-	file.listsSurvivors = file.listsSurvivors || mapping.IsMissingValue(death)
+	if !j.addFollowUpRow(file, values) {
+		column := firstDateColumn + dateDeath
+		if values[column] == "" {
+			column = firstDayColumn + dateDeath
+		}
+		j.result.addError(getLocation(), "an earlier row of the patient has another "+mapping.ColumnNames[column])
+	}
 	key := file.getKey(values)
 	row := file.rowsByKey[key]
-	if row == nil {
-		row = &joinedRow{}
-		file.rowsByKey[strings.Clone(key)] = row
-	}
 	for column, text := range values {
-		if !file.columns[column] || text == "" || column == columnPatientID || column == columnTumorID {
+		if !file.columns[column] || text == "" || column == columnPatientID || column == columnTumorID ||
+			slices.Contains(followUpColumns[:], column) {
 			continue
+		}
+		if row == nil {
+			row = &joinedRow{}
+			file.rowsByKey[strings.Clone(key)] = row
 		}
 		switch index := slices.IndexFunc(row.cells, func(cell clinicalCell) bool { return cell.column == column }); {
 		case index < 0:
@@ -262,10 +265,6 @@ func (j *joinedTables) addTreatment(table *courseTable, number int, values *reco
 	for _, file := range j.lookups {
 		row := file.rowsByKey[file.getKey(values)]
 		if row == nil {
-			if file.holdsDeaths() && file.listsSurvivors && !file.columns[columnTumorID] {
-				file.absentIDs[strings.Clone(values[columnPatientID])] = true
-				values[columnVitalStatus] = cmp.Or(values[columnVitalStatus], "unknown")
-			}
 			continue
 		}
 		// The tumor of another diagnosis does not describe the treated one.
@@ -280,6 +279,7 @@ func (j *joinedTables) addTreatment(table *courseTable, number int, values *reco
 			}
 		}
 	}
+	differing := j.joinFollowUp(values)
 	if err := table.addRecord(number, values, nil, nil); err != nil {
 		return err
 	}
@@ -291,6 +291,9 @@ func (j *joinedTables) addTreatment(table *courseTable, number int, values *reco
 	} else if isAmbiguous && row.dropReason != reasonInvalidRow {
 		row.dropReason = reason
 	}
+	for _, cells := range differing {
+		table.addFollowUpRecord(cells)
+	}
 	return nil
 }
 
@@ -299,14 +302,4 @@ func canBeOneDiagnosis(a, b string) bool {
 	const categoryLength = len("C34")
 	a, b = mapping.Fold(a), mapping.Fold(b)
 	return a == b || min(len(a), len(b)) == categoryLength && a[:categoryLength] == b[:categoryLength]
-}
-
-// checkAbsentPatients refuses a table of patients that lacks many treated ones, as it does if the ids are written
-// differently.
-func (j *joinedTables) checkAbsentPatients(file *tableFile) {
-	const minCount, maxPercent = 3, 5
-	if count := len(file.absentIDs); count >= minCount && 100*count > maxPercent*len(file.rowsByKey) {
-		j.result.addError(file.name, fmt.Sprintf("the table lacks %s with a treatment, so their deaths are unknown; "+
-			"export every patient, and write the ids alike in all files", formatCount(count, "patient")))
-	}
 }

@@ -121,3 +121,50 @@ func TestTablesAreJoinedOnlyWhereTheirRowsAgree(t *testing.T) {
 	}
 	requireReviewKeys(t, headerErr.ReviewEntries, "columns.cancer_type,columns.stage,columns.biomarkers")
 }
+
+func TestEveryDeathOfTheTablesReachesItsPatient(t *testing.T) {
+	const mappingText = `columns = {stage = "", biomarkers = ""}
+dates = {contacts = "treatments", deaths_complete = true, cutoff = 2022-01-01}`
+	const deaths, statuses = "patient_id,death_date\n", "patient_id,vital_status,last_contact_date\n"
+	const firstHasDied = "-SF -SS -SS -SS"
+	doses := "patient_id,tumor_id,cancer_type,regimen,start_date,last_contact_date\n"
+	for _, id := range []string{"01", "02", "03", "14"} {
+		doses += id + ",1,LUAD,carboplatin,2020-01-01,2020-03-01\n"
+	}
+	const survivors = "02,alive,2021-12-01\n03,alive,2021-12-01\n14,alive,2021-12-01\n"
+	for name, test := range map[string]struct{ first, second, expected, refusal string }{
+		"a list of deaths": {first: deaths + "01,2020-10-01\n99,2020-10-01\n", expected: firstHasDied},
+		"another tumor":    {first: "patient_id,tumor_id,death_date\n01,2,2020-10-01\n", expected: firstHasDied},
+		"a later contact":  {first: statuses + "01,dead,2020-10-01\n" + survivors, expected: firstHasDied},
+		"a later status": {
+			first:  statuses + "01,alive,2020-04-01\n" + survivors,
+			second: statuses + "01,dead,2020-10-01\n" + survivors, expected: firstHasDied,
+		},
+		"a history of statuses": {
+			first: statuses + "01,dead,2020-10-01\n01,alive,2020-04-01\n" + survivors, expected: firstHasDied,
+		},
+		"one respelled id": {first: deaths + "1,2020-10-01\n14,2020-10-01\n", expected: "-SS -SS -SF"},
+		"respelled ids": {
+			first: deaths + "1,2020-10-01\n2,2020-10-01\n3.0,2020-10-01\n14,2020-10-01\n", refusal: "another spelling",
+		},
+		"unrelated ids":      {first: deaths + "R1,2020-10-01\n", refusal: "has no treated patient"},
+		"an empty list":      {first: deaths, refusal: "has no treated patient"},
+		"absent survivors":   {first: deaths + "01,9999-12-31\n", refusal: "lacks 3 patients"},
+		"absent tumors":      {first: "patient_id,tumor_id,death_date\n01,1,\n", refusal: "lacks 3 patients"},
+		"an unknown heading": {first: "patient_id,DOD\n01,2020-10-01\n", refusal: "no column has the deaths"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := map[string]string{"doses.csv": doses, "first.csv": test.first}
+			if test.second != "" {
+				files["second.csv"] = test.second
+			}
+			result, err := readFiles(t, files, "", mappingText)
+			if test.refusal != "" {
+				requireError(t, getRefusal(result, err), test.refusal)
+				return
+			}
+			require.NoError(t, getRefusal(result, err))
+			require.Equal(t, formatOutcomes(result), test.expected)
+		})
+	}
+}

@@ -61,6 +61,9 @@ func (i *omopImporter) addChart(chart *omop.Chart) error {
 	for _, finding := range chart.Findings {
 		i.addFinding(history, finding)
 	}
+	if chart.DropReason == "" {
+		i.result.checkPossibleDeath(history, chart.PossibleDeath, chart.PossibleDeathItem, chart.Location)
+	}
 	courseCount := len(i.result.Courses)
 	err := i.result.addHistory(history)
 	if len(i.result.Courses) == courseCount {

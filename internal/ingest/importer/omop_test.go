@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -25,6 +26,31 @@ func TestOMOPRecordsAreRecognizedByTheirHeader(t *testing.T) {
 		requireRegimens(t, result, err, "LUAD /1 carboplatin ?SF []")
 		require.Equal(t, result.Format, FormatOMOP)
 		requireRemark(t, result.Dropped, "row 9", "no certain diagnosis")
+	}
+}
+
+func TestOMOPRecordAfterTheLastVisitWithdrawsOnlyAnOpenOutcome(t *testing.T) {
+	concepts, _, _ := strings.Cut(omopRecords, "condition_occurrence,")
+	chart, _, _ := strings.Cut(omopRecords[len(concepts):], "death,")
+	concepts += "concept,,4,,,,,,,,,,,,Lost to follow-up,SNOMED,Clinical Finding,399307001,,\n"
+	for _, test := range []struct {
+		visit, record, expected string
+		patientCount            int
+	}{
+		{"2021-06-01", ",,,,culture", "-SS", 20},
+		{"2020-10-01", ",,,,culture", "-S-", 1},
+		{"2020-10-01", "4,,,,", "-S-", 1},
+	} {
+		rows := chart + "visit_occurrence,secret,,,,,,,," + test.visit + "," + test.visit + ",,,1,,,,,,\n" +
+			"observation,secret," + test.record + ",,,2021-06-03,2021-06-03,,,1,,,,,,\n"
+		text := concepts
+		for index := range test.patientCount {
+			text += strings.ReplaceAll(rows, "secret", fmt.Sprint("secret", index))
+		}
+		result, err := readCaseText(t, text, "")
+		require.NoError(t, getRefusal(result, err))
+		require.Equal(t, formatOutcomes(result)+" ", strings.Repeat(test.expected+" ", test.patientCount))
+		require.Equal(t, len(result.ReviewEntries), strings.Count(test.record, "culture"))
 	}
 }
 

@@ -108,6 +108,10 @@ func (t *courseTable) checkDateColumns() {
 		if !t.columns.hasDate(dateDeath) && !t.columns[columnVitalStatus] {
 			t.result.addNote(location, fmt.Sprintf("alive_12m needs the column %s or vital_status", t.dates.getColumnName(dateDeath)))
 			t.result.isEndpointUnrecorded[aliveIndex] = true
+			if t.result.getAscertainment().ExtendsTreatments() {
+				t.result.addError(location, `with contacts = "treatments" and deaths_complete, all would count `+
+					"as alive, because no column has the deaths; export them, or name their heading in [columns]")
+			}
 		}
 	}
 }
@@ -160,7 +164,27 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 			return fmt.Errorf(`%s, column %s: the text is not UTF-8; save the file as "CSV UTF-8" or .xlsx`, t.getLocation(number), mapping.ColumnNames[column])
 		}
 	}
-	t.courses = append(t.courses, cohort.Course{Biomarkers: biomarkers, UnreadGenes: unreadGenes})
+	row := t.appendRow(number, fields)
+	row.course.Biomarkers = biomarkers
+	row.course.UnreadGenes = unreadGenes
+	t.countValues(row, fields)
+	t.parseSubject(row, fields)
+	t.parseVitalStatus(row, fields[columnVitalStatus])
+	t.parseGivenElsewhere(row, fields[columnGivenElsewhere])
+	t.parseTreatment(row, fields)
+	t.parseRoute(row, fields[columnRoute])
+	t.parseLineOfTherapy(row, fields[columnLine])
+	if row.needsResults() {
+		t.parseResults(row, fields)
+	} else if outcome, _ := t.parseOutcome(fields[columnOutcome]); outcome == mapping.ProgressiveDisease {
+		row.isProgression = true
+	}
+	return nil
+}
+
+// appendRow adds a row with the dates of fields. The result is valid until the next call.
+func (t *courseTable) appendRow(number int, fields *record) *tableRow {
+	t.courses = append(t.courses, cohort.Course{})
 	t.rows = append(t.rows, tableRow{number: int32(number), course: &t.courses[len(t.rows)]})
 	row := &t.rows[len(t.rows)-1]
 	if t.columns.hasDate(dateStart) {
@@ -178,19 +202,7 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 			t.dates.countUndatedCell(row.hasUnknownDeath)
 		}
 	}
-	t.countValues(row, fields)
-	t.parseSubject(row, fields)
-	t.parseVitalStatus(row, fields[columnVitalStatus])
-	t.parseGivenElsewhere(row, fields[columnGivenElsewhere])
-	t.parseTreatment(row, fields)
-	t.parseRoute(row, fields[columnRoute])
-	t.parseLineOfTherapy(row, fields[columnLine])
-	if row.needsResults() {
-		t.parseResults(row, fields)
-	} else if outcome, _ := t.parseOutcome(fields[columnOutcome]); outcome == mapping.ProgressiveDisease {
-		row.isProgression = true
-	}
-	return nil
+	return row
 }
 
 func (t *courseTable) countValues(row *tableRow, fields *record) {

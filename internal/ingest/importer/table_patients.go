@@ -64,6 +64,7 @@ func (t *courseTable) addCourses() error {
 		case "":
 			t.result.addCourse(row.course, row.followUpIndex, func() string { return t.getLocation(int(row.number)) })
 		case reasonInvalidRow: // It is in Result.Errors.
+		case reasonFollowUpRow:
 		default:
 			t.result.addDropped(t.getLocation(int(row.number)), row.dropReason)
 		}

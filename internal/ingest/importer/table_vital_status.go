@@ -14,15 +14,9 @@ func (t *courseTable) parseVitalStatus(row *tableRow, text string) {
 	}
 	var err error
 	row.vitalStatus, err = t.resolveVitalStatus(text)
-	item, isUnresolved := errors.AsType[*review.Item](err)
-	switch {
-	case !isUnresolved || row.dates == nil:
-	case t.columns.hasDate(dateDeath): // The dates decide most outcomes, so the item counts toward no limit.
-		optional := *item
-		optional.IsRequired = false
-		t.result.Review.Add(&optional, t.getLocation(int(row.number)), "")
-	default:
-		t.addCellError(row, columnVitalStatus, item)
+	// checkFollowUp withholds the endpoints that unknown statuses can bias, so the item counts toward no limit.
+	if item, isUnresolved := errors.AsType[*review.Item](err); isUnresolved && row.dates != nil {
+		t.result.Review.Add(item, t.getLocation(int(row.number)), "")
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	MeaningHarmless Meaning = "ignore"
 	// MeaningAlive is MeaningHarmless, and shows that the patient was alive on the record's date.
 	MeaningAlive Meaning = "alive"
+	// MeaningLost says that nobody knew on the record's date whether the patient was alive.
+	MeaningLost Meaning = "lost"
 	// MeaningDeath has the date of the death. With MeaningDead, the patient has died on or before the record's date.
 	MeaningDeath Meaning = "death"
 	MeaningDead  Meaning = "dead"
@@ -52,13 +54,14 @@ const (
 )
 
 var declarableMeanings = []Meaning{
-	MeaningHarmless, MeaningAlive, MeaningDeath, MeaningDead, MeaningMetastasis, MeaningNodal, MeaningRelapse,
+	MeaningHarmless, MeaningAlive, MeaningLost, MeaningDeath, MeaningDead,
+	MeaningMetastasis, MeaningNodal, MeaningRelapse,
 	MeaningTreatment, MeaningAdjuvant, MeaningNeoadjuvant, MeaningPalliative,
 	CompleteResponse, PartialResponse, StableDisease, ProgressiveDisease,
 	MeaningResponse, MeaningStage, MeaningMorphology, meaningValue,
 }
 
-const codeValues = "ignore, alive, death, dead, metastasis, nodal, relapse, treatment, adjuvant, neoadjuvant, " +
+const codeValues = "ignore, alive, lost, death, dead, metastasis, nodal, relapse, treatment, adjuvant, neoadjuvant, " +
 	"palliative, CR, PR, SD or PD; for all values of a code, also response, stage, morphology or value"
 
 // Codes maps a code, a code with a value, or a group of codes to a Meaning.

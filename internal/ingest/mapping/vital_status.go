@@ -29,7 +29,5 @@ func (m *Mapping) ResolveVitalStatus(text string) (VitalStatus, error) {
 	if status, isKnown := statusesByWord[Fold(text)]; isKnown || IsMissingValue(text) {
 		return status, nil
 	}
-	item := VitalStatuses.NewItem(NewTerm(text))
-	item.IsRequired = true
-	return StatusUnknown, item
+	return StatusUnknown, VitalStatuses.NewItem(NewTerm(text))
 }

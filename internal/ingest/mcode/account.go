@@ -27,13 +27,15 @@ type statedFact struct {
 	Value storedTerm
 	// Date replaces the date of the resource.
 	Date string
+	// isCauseOfDeath is set if the onset of the resource is that of a disease, and not of the death.
+	isCauseOfDeath bool
 }
 
 // account holds what the statements of one resource give.
 type account struct {
 	facts  []statedFact
 	unread []*review.Item
-	// canBeDeath is set if an unread statement can be a death, so that the resource is no contact.
+	// canBeDeath is set if a statement is unread or says that the patient is lost, so that the resource is no contact.
 	canBeDeath bool
 	// settingItem is that of an unread statement whose name has a word for the adjuvant setting.
 	settingItem *review.Item
@@ -148,6 +150,8 @@ func (a *account) addResolution(stated *codedStatement, resolved resolution) res
 			a.settingItem = resolved.item
 		}
 	case mapping.MeaningHarmless, mapping.MeaningAlive:
+	case mapping.MeaningLost:
+		a.canBeDeath = true
 	case mapping.MeaningResponse, mapping.MeaningStage, mapping.MeaningMorphology:
 		if fact.Value = newStoredTerm(stated.value.toTerm()); !stated.value.isEmpty() {
 			a.facts = append(a.facts, fact)
@@ -207,8 +211,14 @@ func (c *Collector) accountForResource(item *resource, read *content) (a account
 	case read.kind == kindCancer || read.kind == kindDose:
 		c.addExtensions(&a, item.ResourceType, "", item.Extension)
 	}
+	if item.ResourceType == "Condition" && slices.ContainsFunc(decodeList[concept](item.Category), isCauseOfDeath) {
+		a.facts = append(a.facts, statedFact{Meaning: mapping.MeaningDead, isCauseOfDeath: true})
+	}
 	return a
 }
+
+// isCauseOfDeath reports whether category has SNOMED CT's death diagnosis, or LOINC's cause of death.
+func isCauseOfDeath(category concept) bool { return category.hasCode("16100001", "79378-6") }
 
 // statesDeathAsECOG reports whether r has the ECOG grade 5, which is a death.
 func (r *resource) statesDeathAsECOG() bool {
@@ -251,7 +261,9 @@ func (c *Collector) accountForObservation(a *account, item *resource, isValueUnr
 		a.unread = a.unread[:unreadCount]
 	}
 	// A response or a stated life shows that the patient was alive, whatever the other components say.
-	a.canBeDeath = isValueUnread && resolved.meaning == "" && len(a.unread) > 0 && !resolved.isExamination
+	if isValueUnread && resolved.meaning == "" && len(a.unread) > 0 && !resolved.isExamination {
+		a.canBeDeath = true
+	}
 	c.addExtensions(a, item.ResourceType, "", item.Extension)
 }
 
@@ -298,6 +310,10 @@ func (c *Collector) readHospitalDeath(a *account, item *resource) *string {
 		return nil
 	}
 	hasDied := false
+	type extended struct{ Extension []extension }
+	for _, stay := range decodeList[struct{ DischargeDisposition extended }](item.Hospitalization) {
+		c.addExtensions(a, item.ResourceType, "", stay.DischargeDisposition.Extension)
+	}
 	for _, stay := range decodeList[struct{ DischargeDisposition concept }](item.Hospitalization) {
 		if disposition := stay.DischargeDisposition; disposition.hasCode("exp") {
 			hasDied = true
@@ -318,9 +334,10 @@ func (c *Collector) readHospitalDeath(a *account, item *resource) *string {
 	return &date
 }
 
-// UnreadRecord is an Observation that is a review item, and can state a death.
+// UnreadRecord is an Observation that can state or hide a death.
 type UnreadRecord struct {
-	Day  timeline.Date
+	Day timeline.Date
+	// Item is nil if the Observation says that the patient is lost.
 	Item *review.Item
 }
 
@@ -333,13 +350,13 @@ func (c *Collector) addUnreadItems(item *entry) {
 		c.UnreadCodes.Add(unread, item.location, "")
 	}
 	if item.possibleDeathDate != "" && !c.isPlaceholder(item.possibleDeathDate, timeline.Date{}) {
-		added := UnreadRecord{toRange(item.possibleDeathDate), item.unread[0]}
+		added := UnreadRecord{toRange(item.possibleDeathDate), cmp.Or(item.unread...)}
 		c.unreadRecords[item.contactSubject] = c.unreadRecords[item.contactSubject].selectLater(added)
 	}
 }
 
 func (r UnreadRecord) selectLater(other UnreadRecord) UnreadRecord {
-	if r.Item == nil || r.Day.IsBefore(other.Day) {
+	if !r.Day.IsKnown || r.Day.IsBefore(other.Day) {
 		return other
 	}
 	return r

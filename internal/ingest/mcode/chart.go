@@ -79,7 +79,7 @@ type Chart struct {
 	UnresolvedTerms     []UnresolvedTerm
 	// HasUndiagnosedTreatment is set for a patient of an export who has an anticancer treatment, but no cancer.
 	HasUndiagnosedTreatment bool
-	// LatestUnread is the last Observation that is no contact, because it is a review item and can state a death.
+	// LatestUnread is the last Observation that is no contact, because it can state or hide a death.
 	LatestUnread UnreadRecord
 	// OtherMedications holds the product of each medication that is no cancer treatment.
 	OtherMedications []*Medication

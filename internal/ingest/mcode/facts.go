@@ -24,6 +24,8 @@ func (b *chartBuilder) addStatedFacts(item *record, read *content) {
 		switch {
 		case fact.Date != "":
 			stated = dates{start: fact.Date}
+		case fact.isCauseOfDeath:
+			stated = dates{recorded: stated.recorded}
 		case read.kind == kindDose || item.hasType("Procedure"): // What a treatment led to follows its start.
 			stated = dates{start: stated.end}
 			if slices.Contains(deathMeanings, fact.Meaning) {

@@ -25,8 +25,12 @@ type Chart struct {
 	Death, LastContact  timeline.Date
 	// IsDeathUndated is set if the patient has died, or may have, after LastContact.
 	IsDeathUndated bool
-	Unresolved     []Unresolved
-	Notes          []Note
+	// PossibleDeath is the day of the last record that is unread, or says that the patient is lost.
+	// PossibleDeathItem is the item of the former.
+	PossibleDeath     timeline.Date
+	PossibleDeathItem *review.Item
+	Unresolved        []Unresolved
+	Notes             []Note
 
 	stages []*event
 	// spreadDate is that of the first metastasis, and relapseDate that of the first relapse or progression.
@@ -149,6 +153,8 @@ func (b *chartBuilder) addMeaning(e *event) {
 	switch e.meaning {
 	case mapping.MeaningAlive:
 		b.LastContact = timeline.SelectLater(b.LastContact, e.last)
+	case mapping.MeaningLost:
+		b.addPossibleDeath(e)
 	case mapping.MeaningDeath:
 		b.addDeath(e)
 	case mapping.MeaningDead:
@@ -201,12 +207,18 @@ func (b *chartBuilder) setDeath() {
 		b.Notes = append(b.Notes, Note{b.Location,
 			"the death has no date, so the patient counts as alive only until the last contact"})
 	default:
-		for _, e := range b.unread { // An unread record after the last contact can be that of the death.
-			if e.item.Table == review.CodeTableName && timeline.SelectLater(b.LastContact, b.careEnd).IsBefore(e.last) {
-				b.IsDeathUndated = true
-				b.addLoss(e.item, e)
+		for _, e := range b.unread { // An unread record after the last visit can be that of the death.
+			if e.item.Table == review.CodeTableName && !e.last.IsAtOrBefore(b.careEnd) {
+				b.addPossibleDeath(e)
 			}
 		}
+	}
+}
+
+func (b *chartBuilder) addPossibleDeath(e *event) {
+	if !b.PossibleDeath.IsKnown || b.PossibleDeath.IsBefore(e.last) {
+		b.PossibleDeath = e.last
+		b.PossibleDeathItem = e.item
 	}
 }
 
