@@ -158,7 +158,7 @@ func (c *followUpCheck) run() {
 		return cmp.Or(strings.Compare(a.tissue, b.tissue), strings.Compare(a.treatment, b.treatment))
 	})
 	finders := []func(courseGroup, *followUpTally) *followUpFault{
-		c.findLostSurvivors, c.findLostDeaths, findUndatedDeaths,
+		c.findLostSurvivors, c.findLostDeaths, findUndatedDeaths, c.findCensoredDeaths,
 	}
 	for _, findFault := range finders {
 		for _, group := range groups {
@@ -199,7 +199,8 @@ func (c *followUpCheck) tallyGroups() map[courseGroup]*followUpTally {
 			observation = entry.survival
 		}
 		if observation.End != timeline.NotObserved && !c.isAfter(entry, c.cutoff) {
-			cellTallies[entry.cellIndex].addCourse(c.intervalEnds, observation, c.exportEnd.AddDays(-entry.startDay))
+			exportEnd := c.exportEnd.AddDays(-entry.startDay)
+			cellTallies[entry.cellIndex].addCourse(c.intervalEnds, observation, entry.recordedSurvival, exportEnd)
 		}
 	}
 	tallies := map[courseGroup]*followUpTally{}
@@ -287,6 +288,19 @@ func findUndatedDeaths(group courseGroup, tally *followUpTally) *followUpFault {
 	}
 	const advice = "export the dates of death, and answer the review items of [vital_status] and [codes]"
 	return &followUpFault{cause, advice, false}
+}
+
+// findCensoredDeaths returns nil unless the censored deaths raise the rate of group above any true one. They do if the
+// contacts are so far apart that a patient who dies between two of them seems to have left.
+func (c *followUpCheck) findCensoredDeaths(group courseGroup, tally *followUpTally) *followUpFault {
+	z, minCount := group.getMargin()
+	if !c.getAscertainment().CensorsLateDeaths() || tally.deaths.lateCount < minCount ||
+		tally.counted.atRiskCounts[0] == 0 || tally.getExcessRate(max(z, minBalanceMargin)) <= maxShownBias {
+		return nil
+	}
+	cause := describeCause(group, tally, tally.deaths.lateCount, "have a death over 90 days after the last contact, "+
+		"which contacts in [dates] leaves out", tally.tables[onlyRecordedHaveDied].getRate())
+	return &followUpFault{cause, "export every visit, or remove contacts if the contacts are further apart", false}
 }
 
 // canOmitDeaths reports whether an unrecorded death can be why a patient has no later contact.

@@ -14,6 +14,8 @@ type followUpEntry struct {
 	cellIndex, courseIndex int32
 	startDay               int32
 	survival, treatment    timeline.Observation
+	// recordedSurvival has the death also if the declared contacts censor it.
+	recordedSurvival timeline.Observation
 }
 
 // followUpCell is one combination of a cancer type, a therapy and drugs, which course holds.
@@ -58,6 +60,7 @@ func (l *followUpLog) add(course *cohort.Course, recorded, survival, treatment *
 	l.entries = append(l.entries, followUpEntry{
 		cellIndex: cellIndex, courseIndex: noIndex, startDay: recorded.Start.Last,
 		survival: survival.ObserveSurvival(), treatment: treatment.ObserveTreatment(),
+		recordedSurvival: recorded.ObserveSurvival(),
 	})
 	return int32(len(l.entries) - 1)
 }

@@ -62,6 +62,9 @@ const (
 	undatedHaveDied
 	// undatedHaveSurvived: such a death has followed the landmark, or a patient with an unknown status is alive.
 	undatedHaveSurvived
+	// onlyRecordedHaveDied: each recorded death counts, also a censored one, and no other patient has had an event.
+	// No true rate is higher.
+	onlyRecordedHaveDied
 	scenarioCount
 )
 
@@ -78,7 +81,9 @@ type followUpTally struct {
 }
 
 // addCourse counts observation. exportEnd counts from the start of the course, and can be unknown.
-func (t *followUpTally) addCourse(intervalEnds []int32, observation timeline.Observation, exportEnd timeline.Date) {
+func (t *followUpTally) addCourse(
+	intervalEnds []int32, observation, recordedSurvival timeline.Observation, exportEnd timeline.Date,
+) {
 	dayCount := int32(observation.DayCount)
 	landmark := intervalEnds[len(intervalEnds)-1]
 	var counted actuarialTable
@@ -93,11 +98,19 @@ func (t *followUpTally) addCourse(intervalEnds []int32, observation timeline.Obs
 		tables[changed] = actuarialTable{}
 		tables[changed].addCourse(intervalEnds, dayCount, hasEvent)
 	}
+	maxDayCount := max(dayCount, cmp.Or(exportEnd, timeline.NewDay(landmark)).First)
+	switch {
+	case observation.End == timeline.EndsWithEvent:
+	case recordedSurvival.End == timeline.EndsWithEvent:
+		recount(onlyRecordedHaveDied, int32(recordedSurvival.DayCount), true)
+	default:
+		recount(onlyRecordedHaveDied, maxDayCount, false)
+	}
 	switch {
 	case observation.End == timeline.EndsWithEvent || dayCount >= landmark:
 	case observation.End == timeline.EndsWithUndatedDeath:
 		recount(undatedHaveDied, dayCount, true)
-		recount(undatedHaveSurvived, max(dayCount, cmp.Or(exportEnd, timeline.NewDay(landmark)).First), false)
+		recount(undatedHaveSurvived, maxDayCount, false)
 	case timeline.NewDay(dayCount + timeline.MaxVisitInterval).IsBefore(exportEnd):
 		recount(lostAreEventFree, exportEnd.First, false)
 		recount(lostHaveDied, dayCount, true)
@@ -139,6 +152,13 @@ func (t *followUpTally) getBias(assumed scenario, z float64) float64 {
 	margin := z * math.Sqrt(changedCount*(courseCount-changedCount)/courseCount+z*z/4)
 	minShare := (changedCount + z*z/2 - margin) / (courseCount + z*z)
 	return math.Abs(t.tables[assumed].getRate()-t.counted.getRate()) * minShare * courseCount / changedCount
+}
+
+// getExcessRate returns how far the counted rate is above that of onlyRecordedHaveDied, less z standard errors of the
+// courses that differ between the two.
+func (t *followUpTally) getExcessRate(z float64) float64 {
+	margin := z * math.Sqrt(float64(t.changedCounts[onlyRecordedHaveDied])) / 2 / float64(max(t.courseCount, 1))
+	return t.counted.getRate() - t.tables[onlyRecordedHaveDied].getRate() - margin
 }
 
 // getBalancedRate returns the rate with the uncounted open courses that exceed chance by z standard errors. The

@@ -334,6 +334,15 @@ func TestVitalStatus(t *testing.T) {
 	requireRemark(t, result.Notes, "export", "withholds alive_12m: 10 of 40 courses have an undated or unknown death")
 }
 
+func TestDeathsBetweenYearlyContactsDoNotRaiseTheRate(t *testing.T) {
+	rows := strings.Fields(strings.Repeat("0,,430 0,,795 0,300,65 ", 30))
+	content := newDatedFile("start_day,death_day,last_contact_day", rows...)
+	result := require.Value(readCaseText(t, content, `dates = {contacts = "follow-up"}`))
+	requireRemark(t, result.Notes, "export", "withholds alive_12m: 30 of 90 courses have a death over 90 days after")
+	result = require.Value(readCaseText(t, content, `dates = {deaths_complete = false}`))
+	require.Equal(t, formatOutcomes(result)+" ", strings.Repeat("SSS SSS SSF ", 30))
+}
+
 func TestUnknownStatusesDoNotLeaveOnlyTheDeaths(t *testing.T) {
 	rows := strings.Fields(strings.Repeat("0,,60,0 0,,60,0 0,150,60,1 ", 10))
 	result, err := readCaseText(t, newDatedFile("start_day,death_day,last_contact_day,vital_status", rows...), "")
