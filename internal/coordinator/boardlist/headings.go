@@ -60,9 +60,10 @@ var headingForms = map[Role]headingForm{
 	Endpoint: {required: []string{"endpoint"}},
 }
 
-// isHeadingCharacter holds for letters, and for the symbols that can stand for a word, such as a cross.
+// isHeadingCharacter holds for letters, and for the symbols that can stand for a word, such as a cross or "!".
 func isHeadingCharacter(character rune) bool {
-	return unicode.IsLetter(character) || character > unicode.MaxASCII && unicode.IsSymbol(character)
+	return unicode.IsLetter(character) || strings.ContainsRune("!=~", character) ||
+		character > unicode.MaxASCII && unicode.IsSymbol(character)
 }
 
 // splitHeading returns the lowercase words of heading, without numbers. A minus sign is the last word.

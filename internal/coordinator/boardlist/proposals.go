@@ -124,7 +124,7 @@ func (s *Source) listPossibleRoles(column Column, columns []Column) (roles []Rol
 		isDistinctive := role == CancerType || role == Stage && hasNumerals
 		needsMention := role.hasOneValue() && (hasRole(columns, role) || !isDistinctive)
 		hasValues := (!needsMention || mentionsRole(column.Heading, role)) && s.hasValuesOf(role, column, "")
-		if hasValues || statesRole(column.Heading, role) {
+		if hasValues || statesRole(column.Heading, role) || s.mentionsValueOf(role, column) {
 			roles = append(roles, role)
 		}
 	}
@@ -139,6 +139,14 @@ func (s *Source) listPossibleRoles(column Column, columns []Column) (roles []Rol
 		roles = append(roles, Result, Detail)
 	}
 	return roles
+}
+
+// mentionsValueOf reports whether an example of column has, among any other words, a value of role that can bar a
+// therapy: a drug, or a condition such as a DPD deficiency.
+func (s *Source) mentionsValueOf(role Role, column Column) bool {
+	return slices.ContainsFunc(column.Examples, func(text string) bool {
+		return role == PriorTherapies && s.mentionsTherapy(text) || role == Findings && s.statesCondition(text)
+	})
 }
 
 // canDescribeProfile reports whether ignoring column can lose a part of the profile, although no cell of it is read.

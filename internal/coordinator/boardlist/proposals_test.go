@@ -71,6 +71,38 @@ func TestColumnWithoutARoleOffersTheRolesThatFitItsCells(t *testing.T) {
 	}
 }
 
+func TestSignOfAHeadingNeverLeavesItsCellsPresent(t *testing.T) {
+	for _, heading := range []string{
+		"- Biomarkers", "–Mutations", "'-' NGS", "Biomarkers —", "Findings－", "Mutations⁻", "Biomarkers -*",
+		"!Mutations", "Mutations = 0", "~Alterations",
+	} {
+		column := getLastColumn("Label\tDx\t"+heading, "A\tLUAD\tEGFR")
+		findings := (&Source{parser: testParser}).listFindings(column.formatMarkerHeading() + ": EGFR")
+		isDenial := column.Role == Marker && !slices.ContainsFunc(findings, profile.Biomarker.IsAlteration)
+		if column.IsKnown || column.Role != Unassigned && !isDenial {
+			t.Errorf("%q has the role %q", heading, column.Role)
+		}
+	}
+	for _, heading := range []string{"+ Biomarkers", "Biomarkers (+/-)", "+/- Biomarkers", "Biomarker-2", "Mutation?"} {
+		require.Equal(t, getLastColumn("Label\tDx\t"+heading, "A\tLUAD\tEGFR").Role, Findings)
+	}
+}
+
+func TestColumnThatCanBarATherapyIsNotProposedAsIgnored(t *testing.T) {
+	for column, expected := range map[[2]string]string{
+		{"Tratamiento previo", "osimertinib hasta marzo"}: "[prior_therapies ignore]",
+		{"Verlauf", "Progress unter FOLFOX seit 03/26"}:   "[prior_therapies ignore]",
+		{"Comorbidities", "hypertension; DPD deficiency"}: "[findings ignore]",
+		{"Comorbidities", "hypertension"}:                 "[]",
+		{"Consultant", "Dr. A. Cap"}:                      "[]",
+	} {
+		actual := getLastColumn("Label\tDx\t"+column[0], "A\tLUAD\t"+column[1])
+		if fmt.Sprint(actual.Choices) != expected || (actual.Role == Ignore) != (expected == "[]") {
+			t.Errorf("%q has the role %q and the choices %v, expected %s", column, actual.Role, actual.Choices, expected)
+		}
+	}
+}
+
 func TestDoubtOutlastsEveryEditThatKeepsItsMark(t *testing.T) {
 	for _, content := range []string{
 		"Dx,Biomarker,Result\nLUAD,EGFR,\nLUAD,ALK,negative", "Dx,Biomarker,Result\nLUAD,ALK fusion; RET fusion,negative",

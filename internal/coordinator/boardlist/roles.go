@@ -49,8 +49,9 @@ var knownHeadings = map[Role][]string{
 	Endpoint: {"endpoint"},
 }
 
-// minusSignPattern matches the sign of "Biomarkers (-)", whose cells are not alterations, but not that of "Biomarkers (+/-)".
-var minusSignPattern = lazyregexp.New(`(^|[^+/\s])\s*[-−–](\s*[)\]]|[\s:]*$)`)
+// minusSignPattern matches the sign of "Biomarkers (-)" and "- Biomarkers", whose cells are not alterations,
+// but not that of "Biomarkers (+/-)".
+var minusSignPattern = lazyregexp.New(`^[^\pL\d+]*[\p{Pd}−⁻]|[^+/\s]\s*[\p{Pd}−⁻](\s*[)\]]|[\s:*?.]*$)`)
 
 // foldHeading joins the words of heading, so that "Biomarker 2" is another column of findings.
 func foldHeading(heading string) string { return strings.Join(splitHeading(heading), "") }

@@ -99,6 +99,28 @@ func (s *Source) resemblesValue(text string) bool {
 	return err == nil || len(input.NewProblem(err).Suggestions) > 0
 }
 
+const (
+	// minTherapyNameLength excludes the abbreviations of regimens, which are also initials and ordinary words.
+	minTherapyNameLength = 6
+	// maxSearchedLength limits the bytes of a cell in which a therapy or a condition is searched.
+	maxSearchedLength = 256
+)
+
+// mentionsTherapy reports whether a word of text is the name of a drug or a regimen.
+func (s *Source) mentionsTherapy(text string) bool {
+	return slices.ContainsFunc(splitHeading(text[:min(len(text), maxSearchedLength)]), func(word string) bool {
+		return len(word) >= minTherapyNameLength && s.isValueOf(PriorTherapies, word)
+	})
+}
+
+// statesCondition reports whether an item of text becomes a qualifier in a column of findings.
+func (s *Source) statesCondition(text string) bool {
+	return slices.ContainsFunc(input.SplitTherapies(text[:min(len(text), maxSearchedLength)]), func(item string) bool {
+		parsed := s.parser.ParseRow(input.Row{Findings: probeFinding + "; " + item}).Profile
+		return parsed != nil && len(parsed.Qualifiers) > 0
+	})
+}
+
 // probeFinding stands for any cell below a heading.
 const probeFinding = "KRAS G12C"
 
