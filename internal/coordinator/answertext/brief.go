@@ -108,6 +108,7 @@ func (v *AnswerView) setBrief(answer *client.Answer) {
 	}
 	brief.NotMatched = describeNotMatched(answer.NotMatched, brief.Matched)
 	brief.Columns = listColumns(answer, brief.Matched)
+	brief.unmatchBorrowedECOG(answer)
 	v.Brief = brief
 	v.NotMatched = append([]string{}, answer.NotMatched...)
 	v.Headline = strings.TrimSuffix(answer.Headline, ".")
@@ -153,6 +154,26 @@ func getMatchedProfile(answer *client.Answer) client.Profile {
 	matched := answer.Strata[0].Profile
 	if len(answer.Strata) > 1 && answer.Strata[1].Role == client.RoleOwn {
 		matched.Line = 0
+	}
+	return matched
+}
+
+// unmatchBorrowedECOG moves the ECOG from b.Matched to b.NotMatched if every deciding rate has patients of any ECOG.
+func (b *Brief) unmatchBorrowedECOG(answer *client.Answer) {
+	// The column of the findings, if there is one, precedes that of the line.
+	hasOnlyLineRates := len(b.Columns) > 0 && b.Columns[0].Key == lineColumnKey
+	if !hasOnlyLineRates || b.Matched.ECOG == getLineProfile(answer, b.Matched).ECOG {
+		return
+	}
+	b.NotMatched = strings.TrimSuffix(fmt.Sprintf("ECOG %s; %s", b.Matched.ECOG, b.NotMatched), "; ")
+	b.Matched.ECOG = ""
+}
+
+// getLineProfile returns the profile of the patients in the column of the line.
+func getLineProfile(answer *client.Answer, matched client.Profile) client.Profile {
+	isBorrowed := func(stratum client.Stratum) bool { return stratum.Role == client.RoleBorrowed && stratum.Used }
+	if index := slices.IndexFunc(answer.Strata, isBorrowed); index >= 0 {
+		return answer.Strata[index].Profile
 	}
 	return matched
 }
@@ -213,18 +234,16 @@ func describeLineColumn(answer *client.Answer, matched client.Profile) BriefColu
 	default:
 		criteria = append(criteria, profile.DimensionLine.FormatValue(fmt.Sprint(matched.Line)))
 	}
-	counted := matched
-	isBorrowed := func(stratum client.Stratum) bool { return stratum.Role == client.RoleBorrowed && stratum.Used }
-	if index := slices.IndexFunc(answer.Strata, isBorrowed); index >= 0 {
-		counted = answer.Strata[index].Profile
-	}
+	counted := getLineProfile(answer, matched)
 	findings := counted.Biomarkers
 	if len(findings) > 0 {
 		criteria = append(criteria, profile.JoinBiomarkers(findings, " and "))
 	}
 	isShared := func(finding profile.Biomarker) bool { return slices.Contains(findings, finding) }
 	if optional := slices.DeleteFunc(slices.Clone(matched.Biomarkers), isShared); len(optional) > 0 {
-		criteria = append(criteria, "with or without "+profile.JoinBiomarkers(optional, " and "))
+		// The method counts no other patient for a therapy that targets a finding, or that the finding can bar.
+		criteria = append(criteria,
+			"with or without "+profile.JoinBiomarkers(optional, " and ")+", unless the therapy depends on that")
 	}
 	if matched.ECOG != counted.ECOG {
 		criteria = append(criteria, "any ECOG")

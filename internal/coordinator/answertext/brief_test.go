@@ -155,5 +155,22 @@ func TestVariantThatIsMatchedByItsClassIsNotCalledUnmatched(t *testing.T) {
 func TestLineColumnNamesThePerformanceStatusThatItDoesNotMatch(t *testing.T) {
 	answer := newOptionsAnswer()
 	answer.Strata[0].Profile.ECOG = "2+"
-	require.Equal(t, NewView(answer).Brief.Columns[1].Description, "line 2; with or without EGFR:L858R; any ECOG")
+	brief := NewView(answer).Brief
+	require.Equal(t, brief.Columns[1].Description,
+		"line 2; with or without EGFR:L858R, unless the therapy depends on that; any ECOG")
+	require.Equal(t, brief.Matched.ECOG, "2+")
+}
+
+func TestPerformanceStatusIsNotMatchedIfEveryRateIsBorrowed(t *testing.T) {
+	answer := newOptionsAnswer()
+	answer.Strata[0].Profile = client.Profile{CancerType: "NSCLC", Line: 2, ECOG: "2+"}
+	answer.Unranked[0].WithFinding = nil
+	answer.NotMatched = []string{"cancer type: LUAD"}
+	brief := NewView(answer).Brief
+	require.Equal(t, brief.Matched.String()+" | "+brief.NotMatched, "NSCLC, line 2 | ECOG 2+; the subtype LUAD")
+
+	answer.Strata[1].Used = false
+	brief = NewView(answer).Brief
+	require.Equal(t, brief.Matched.ECOG, "2+")
+	require.Equal(t, brief.NotMatched, "the subtype LUAD")
 }
