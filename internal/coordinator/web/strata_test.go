@@ -194,6 +194,36 @@ func TestBoardListHasTheOptionsInItsTablePackAndExport(t *testing.T) {
 	}
 }
 
+func TestBoardRowHasTheWholeVerdictAndSaysWhomTheLineCounts(t *testing.T) {
+	_, b := openStrataNetwork(t, equalCounts, "board")
+	b.askList("Label,Dx,Findings,Stage,Line,Endpoint\nA,LUAD,KRAS G12D,IV,1,no_next_treatment_6m\n")
+	b.waitForText(".board-results tbody tr", "No therapy is shown to be better", "with or without KRAS")
+	rowVerdict := b.evaluate(`document.querySelector(".board-results a.options").parentElement.innerText`)
+	b.click(".board-results a.options")
+	b.waitForText(".verdict", "the options are")
+	require.Equal(t, rowVerdict+".", b.evaluate(`document.querySelector(".verdict h2").innerText`))
+}
+
+func TestBoardRowAdoptsItsChangedFollowUp(t *testing.T) {
+	c, b := openStrataNetwork(t, leaderCounts, "board")
+	c.update(func() { c.scenario.offlineCount = 5 })
+	b.askList("Label,Dx,Findings,Stage,Line,Endpoint\nA,LUAD,EGFR L858R,IV,1,no_next_treatment_6m\n")
+	b.waitForText(".board", "too few sites were heard", "Follow-up pending", "Ask again")
+	c.completeFollowUps()
+	for range 2 {
+		b.waitForText(".board-results", "Osimertinib is suggested", "≈80 patients", "Open the first answer")
+		b.waitUntil(`/Osimertinib/.test(document.querySelector(".pack .option-figures")?.textContent)`)
+		b.waitUntil(`document.querySelectorAll(".pack").length === 1 && !document.querySelector("#board-retry")`)
+		records := b.exportList()
+		for column, expected := range map[string]string{"leader": "~80 patients", "follow_up": "follow-up changed"} {
+			if cell := records[1][slices.Index(records[0], column)]; !strings.Contains(cell, expected) {
+				t.Errorf("the exported %s is %q, expected %q in it", column, cell, expected)
+			}
+		}
+		b.run(chromedp.Reload())
+	}
+}
+
 func TestAuditorSeesThePacketsOfEachStratum(t *testing.T) {
 	c, b := openStrataNetwork(t, leaderCounts, leaderRoute)
 	b.askLinkedProfile()

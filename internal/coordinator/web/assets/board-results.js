@@ -1,5 +1,5 @@
 // The results of a board list. A row is {patient, isFinished} with a consultation or an error once there is one.
-// It has both if asking again has failed.
+// It has both if asking again has failed. It has a firstConsultation if its consultation is that one's follow-up.
 
 import { describePatient, getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderIncomplete, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
@@ -25,11 +25,13 @@ function renderBrief(result, formatNames) {
   const renderOption = ({ therapy, note, cells }) => html.li(formatTherapy(therapy), ": ",
     brief.columns.map((column, index) => isDeciding(column) && cells[index].count_text && renderFigure(cells[index], column)),
     note && html.span({ class: "hint" }, formatNote({ therapy, note }, formatNames)));
+  const lineColumn = brief.columns.find(({ key }) => key === "in_line");
   const moreCount = options.length - maxListedOptionCount;
   return [
-    html.p(html.a({ class: getVerdictClass(result), href: getAnswerHash(answer.query_id) }, verdict), brief.verdict !== "options" && explanation),
+    html.p(html.a({ class: getVerdictClass(result), href: getAnswerHash(answer.query_id) }, verdict), explanation),
     options.length > 0 && [
-      html.p({ class: "hint" }, view.endpoint),
+      html.p({ class: "hint" }, view.endpoint,
+        lineColumn?.description && `. ${lineColumn.title}: ${formatFindingsIn(lineColumn.description)}`),
       html.ul({ class: "board-options" }, options.slice(0, maxListedOptionCount).map(renderOption),
         moreCount > 0 && html.li({ class: "hint" }, formatCount(moreCount, "further option"))),
     ],
@@ -96,10 +98,10 @@ export async function exportResults(rows, notesOfList = []) {
   const callParser = await loadModule("parser");
   downloadText(`board-${new Date().toLocaleDateString("sv")}.csv`, "text/csv", callParser("formatCSV", [
     ["label", ...summaryColumns, "error", "link", "not_read", "not_matched", "follow_up", "options"],
-    ...rows.map(({ patient, consultation, error }) => [
+    ...rows.map(({ patient, consultation, error, firstConsultation = consultation }) => [
       patient.label, ...listSummaryCells(consultation), error?.message ?? consultation?.summary.incomplete ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
       [...patient.notes ?? [], ...notesOfList].join(" "), formatInternalNames(consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? ""),
-      summarizeFollowUps(consultation?.follow_ups, consultation?.exact.answer.query_id),
+      summarizeFollowUps(firstConsultation?.follow_ups, firstConsultation?.exact.answer.query_id),
       consultation?.summary.options ? createNameFormatter(consultation.exact)(consultation.summary.options) : "",
     ]),
   ]));

@@ -134,6 +134,18 @@ export function createBoard(drafts) {
   }
 
   /**
+   * Gives row the answer of its changed follow-up, which has its own figures and cautions.
+   * Before method 6 a follow-up is only a part of a consultation, so the row keeps its first answer.
+   */
+  async function adoptFollowUp(row) {
+    const first = row.consultation;
+    const changed = first?.exact.view.brief && first.follow_ups?.find(({ state }) => state === "changed");
+    // If the read fails, the first answer still has the follow-up's verdict and link.
+    const consultation = changed && await loadConsultation(changed.query_id).catch(() => undefined);
+    if (consultation) Object.assign(row, { consultation, firstConsultation: first });
+  }
+
+  /**
    * Sets the consultation or the error of each row, and calls onChange with the row's index. It stops when isShown returns false.
    * A row with an error keeps its earlier consultation.
    */
@@ -158,6 +170,7 @@ export function createBoard(drafts) {
         // After a reload the earlier answer is not in memory. If it cannot be read either, the row shows error.
         if (earlierQueryId && !outageError) row.consultation ??= await loadConsultation(earlierQueryId).catch(() => undefined);
       }
+      await adoptFollowUp(row);
       row.isFinished = true;
       onChange(index);
     });
@@ -183,11 +196,24 @@ export function createBoard(drafts) {
       createButton("Print pack", () => print(), { disabled: true }), createButton("Export CSV", () => exportResults(rows, list.notes), { id: "board-export", disabled: true }),
     ];
     const isShown = showStep([outputButtons, createButton("Edit list", showEditor, { id: "board-edit" }), createButton("New list", showSource)], status, renderListNotes(), table);
+    table.addEventListener("followupend", async ({ target }) => {
+      const index = target.closest("tr").sectionRowIndex;
+      await adoptFollowUp(rows[index]);
+      if (!isShown() || !rows[index].firstConsultation) return;
+      updateRow(index);
+      if (rows.every((row) => row.isFinished)) showSummary(rows, status);
+    });
     await loadRows(rows, isShown, (index) => {
       updateRow(index);
       progress.value = rows.filter((row) => row.isFinished).length;
     });
     if (!isShown()) return;
+    showSummary(rows, status);
+    for (const button of outputButtons) button.disabled = false;
+  }
+
+  /** Shows the counts and errors of the finished rows in status, and renders their pack. */
+  function showSummary(rows, status) {
     // The old id would return the saved escalation or the same refusal.
     const renewedRows = rows.filter(({ consultation, error }) => (error ? error.isTransient === false : consultation?.can_retry));
     const limitedRows = rows.filter(({ error }) => error?.status === 429);
@@ -208,7 +234,7 @@ export function createBoard(drafts) {
         incompleteRows.some(({ consultation }) => consultation.is_refused) ? "was refused, as it is at your daily limit." : "has failed."),
       limitedRows.length > 0 && createAlert(`Your daily limit is reached, so ${formatCount(limitedRows.length, "patient")} could not be asked. ${limitedRows[0].error.message}`),
       canAskAgain && createButton("Ask again where sites or answers were missing", askAgain, { id: "board-retry" }));
-    for (const button of outputButtons) button.disabled = false;
+    element.querySelector(".pack")?.remove();
     element.append(renderPack(rows));
   }
 

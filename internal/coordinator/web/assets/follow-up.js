@@ -1,4 +1,5 @@
 // The follow-ups of an answer, in any view. One loop refreshes the pending ones that are in the document.
+// The element of one that is no longer pending fires the event followupend.
 
 import { getFollowUp, waitInSession } from "./api.js";
 import { html, setChildren } from "./dom.js";
@@ -24,7 +25,10 @@ function renderFollowUp(followUp, scope, getHash) {
       html.p(html.strong(titles[state], scope ? ` (${scope}). ` : ". "), message, state === "pending" && ` It waits until ${formatDate(expiresAt)}.`),
       queryId && html.p(html.a({ href: getHash(queryId) }, formatTherapiesIn(headline, therapies))));
   };
-  updatersByElement.set(element, updateState);
+  updatersByElement.set(element, (current) => {
+    updateState(current);
+    element.dispatchEvent(new Event("followupend", { bubbles: true }));
+  });
   updateState(followUp);
   return element;
 }
