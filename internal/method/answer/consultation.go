@@ -3,6 +3,7 @@ package answer
 import (
 	"reflect"
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/decision"
 	"tolvera.example/oncopool/internal/method/document"
@@ -175,7 +176,19 @@ func (c *RuleCache) decideConsultation(inputs *Inputs) *Decision {
 		rows.shownNames = convertItems(decided.members.Unranked, func(row decision.Row) string { return row.Therapy })
 	}
 	decided.Warnings = c.findWarnings(&rules.assessed, rules.assessments, rows)
+	restateUnmatchedTargets(decided.Warnings)
 	return decided
+}
+
+// restateUnmatchedTargets replaces the rules' advice to move a finding from the context to the biomarkers.
+// A consultation chooses the findings of its strata itself, so the requester cannot follow that advice.
+func restateUnmatchedTargets(warnings []profile.Warning) {
+	for index := range warnings {
+		if warning := &warnings[index]; warning.Code == eligibility.WarningTargetInContext {
+			subject, _, _ := strings.Cut(warning.Message, ", which is only in the context")
+			warning.Message = subject + ", but the counted patients were not selected by that finding."
+		}
+	}
 }
 
 func newConsultationDecision(decided *decision.Decision, guidance *document.GuidanceText) *Decision {

@@ -193,3 +193,22 @@ func FuzzDecodeConsultation(f *testing.F) {
 		}
 	})
 }
+
+func TestConsultationDoesNotAdviseMatchingAFinding(t *testing.T) {
+	t.Parallel()
+	network := definition.DefaultDefinition()
+	patient, strata := network.PlanConsultation(require.Value(network.NormalizeProfile(profile.Profile{
+		CancerType: "IDC", Biomarkers: []profile.Biomarker{{Gene: "ERBB2", Variant: "low"}}, Stage: "IV", Line: 3,
+	}, func(string) bool { return true })))
+	inputs := &answer.Inputs{Profile: patient, Therapies: network.ListAssessedRows(strata[0].Profile)}
+	for _, stratum := range strata {
+		inputs.Strata = append(inputs.Strata, answer.Stratum{Stratum: stratum})
+	}
+	expected := profile.Warning{
+		Code: "target_gene_in_context", Therapy: "her2_therapy", Gene: "ERBB2",
+		Message: "her2_therapy is given for ERBB2:low, but the counted patients were not selected by that finding.",
+	}
+	if warnings := answer.Decide(inputs).Warnings; !slices.Contains(warnings, expected) {
+		t.Errorf("the warnings are %+v, expected %+v among them", warnings, expected)
+	}
+}

@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -77,6 +78,28 @@ func TestBorrowedStratumBelowItsCoverageIsOmittedOpenly(t *testing.T) {
 	}
 	if row := m.Ranking[0]; row.InLine.PatientCount != row.WithFinding.PatientCount {
 		t.Errorf("in_line has %d patients, and with_finding %d", row.InLine.PatientCount, row.WithFinding.PatientCount)
+	}
+}
+
+func TestEscalationNamesTheRefusalsOfSitesThatAreListedAsHeard(t *testing.T) {
+	for reason, cause := range map[evidence.Reason]string{
+		evidence.ReasonBudgetExhausted: "their disclosure budget is spent",
+		evidence.ReasonRequesterLimit:  "their limit for this requester is reached",
+	} {
+		inputs := newInputs(standingEligible, standingEligible)
+		setPackets(inputs, borrowedIndex, outcomes{{40, 10}, {20, 40}})
+		// Site 0 is listed as included, site 1 as abstained, and site 2 as refused.
+		for siteIndex, stratumIndex := range []int{ownIndex, borrowedIndex, ownIndex} {
+			site := &inputs.Strata[stratumIndex].Sites[siteIndex]
+			site.State = evidence.Refused
+			site.Reason = reason
+			site.Bound = 8
+		}
+		expected := profile.Warning{Code: WarningCountsRefused, Message: fmt.Sprintf(
+			"2 of the %d sites count as heard, but refused some counts because %s.", testSiteCount, cause)}
+		if warnings := decide(t, inputs).Warnings; !slices.Equal(warnings, []profile.Warning{expected}) {
+			t.Errorf("the warnings are %v, expected %v", warnings, expected)
+		}
 	}
 }
 

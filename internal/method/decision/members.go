@@ -58,6 +58,8 @@ const (
 	WarningCaution = "caution"
 	// WarningBorrowedOmitted reports that the borrowed strata are below the required coverage, and were not used.
 	WarningBorrowedOmitted = "borrowed_stratum_omitted"
+	// WarningCountsRefused reports sites that are listed as heard, and refused some of the deciding strata.
+	WarningCountsRefused = "counts_refused"
 	// WarningLifeTablesMissing reports sites that sent only the binary outcome.
 	WarningLifeTablesMissing = "life_tables_missing"
 	// WarningFewWithFinding reports a result that rests mostly on patients without the finding.

@@ -25,6 +25,10 @@ func listWarnings(inputs *Inputs, t *tally, p *pool, a *analysis) []profile.Warn
 				site.Name)
 		}
 	}
+	if a == nil || !t.borrowed.isCovered() {
+		w.addRefusals(inputs, evidence.ReasonBudgetExhausted, "their disclosure budget is spent")
+		w.addRefusals(inputs, evidence.ReasonRequesterLimit, "their limit for this requester is reached")
+	}
 	if a != nil {
 		w.addLimits(a)
 	}
@@ -55,6 +59,23 @@ func (w *warningList) addUnrecorded(inputs *Inputs, hasFigures bool) {
 	if dimensionCount > 0 {
 		w.add(WarningDimensionNotRecorded, "", "%d of the %d sites do not record the regimens, earlier lines or ECOG "+
 			"that this profile needs, so their patients are not counted.", dimensionCount, len(sites))
+	}
+}
+
+// addRefusals counts the refusals with reason that the answer's lists omit, since those have one result for each site.
+func (w *warningList) addRefusals(inputs *Inputs, reason evidence.Reason, cause string) {
+	siteCount, refusingCount := len(inputs.Strata[0].Sites), 0
+	for siteIndex := range siteCount {
+		isRefused := func(stratum Stratum) bool {
+			return stratum.Role != profile.RoleOtherEndpoint && stratum.Sites[siteIndex].Reason == reason
+		}
+		if slices.ContainsFunc(inputs.Strata, isRefused) && inputs.GetListedResult(siteIndex).IsHeard() {
+			refusingCount++
+		}
+	}
+	if refusingCount > 0 {
+		w.add(WarningCountsRefused, "", "%d of the %d sites count as heard, but refused some counts because %s.",
+			refusingCount, siteCount, cause)
 	}
 }
 
