@@ -141,6 +141,35 @@ func TestVerifyRejectsAnAlteredConsultation(t *testing.T) {
 	}
 }
 
+// A forger can recompute the answer from the altered packets, so the parser itself must reject them.
+func TestParseRejectsDecisionInputsThatContradictTheProfiles(t *testing.T) {
+	t.Parallel()
+	record := newRecord(findSuggestion(8))
+	packetsJSON := string(record.PacketsJSON())
+	endpoint := record.Inputs.Profile.Endpoint
+	otherEndpoint := profile.Endpoints[(endpoint.Index()+1)%len(profile.Endpoints)]
+	invertFlag := func(name string) string {
+		return strings.NewReplacer(name+`":true`, name+`":false`, name+`":false`, name+`":true`).Replace(packetsJSON)
+	}
+	replaceEndpoint := func(prefix string, replacement profile.Endpoint, count int) string {
+		prefix += `"endpoint":"`
+		return strings.Replace(packetsJSON, prefix+string(endpoint), prefix+string(replacement), count)
+	}
+	for name, altered := range map[string]string{
+		"has_cancer_type":        invertFlag("has_cancer_type"),
+		"has_findings":           invertFlag("has_findings"),
+		"has_stage":              invertFlag("has_stage"),
+		"regimen_level":          invertFlag("regimen_level"),
+		"the patient's endpoint": replaceEndpoint("", otherEndpoint, 1),
+		"the deciding endpoint":  replaceEndpoint(`"decision_inputs":{`, otherEndpoint, 1),
+		"every endpoint":         replaceEndpoint("", "unknown", -1),
+	} {
+		if _, err := answer.ParsePackets([]byte(altered)); err == nil {
+			t.Errorf("a change of %s is not detected", name)
+		}
+	}
+}
+
 func TestVerifyRejectsStrataThatThePatientDoesNotHave(t *testing.T) {
 	t.Parallel()
 	inputs := findSuggestion(8)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -142,15 +143,8 @@ func (p *Packets) validate() error {
 	if year := p.CreatedAt.UTC().Year(); year < 1 || year > 9999 {
 		return fmt.Errorf("created_at has the year %d", year)
 	}
-	if len(slices.Compact(slices.Sorted(slices.Values(p.Therapies)))) != len(p.Therapies) {
-		return errors.New("therapies has a repeated name")
-	}
-	hasName := func(therapy decision.Therapy, name string) bool { return therapy.Name == name }
-	hasProfile := func(stated decision.Stratum, stratum Stratum) bool {
-		return stated.Role == stratum.Role && stated.Line == stratum.Profile.Line && stated.Endpoint == stratum.Profile.Endpoint
-	}
-	if !slices.EqualFunc(p.Decision.Therapies, p.Therapies, hasName) || !slices.EqualFunc(p.Decision.Strata, p.Strata, hasProfile) {
-		return fmt.Errorf("%w: decision_inputs has other therapies or strata than the document", evidence.ErrMismatch)
+	if err := errors.Join(p.validateTherapies(), p.validateStrata()); err != nil {
+		return err
 	}
 	for _, isMember := range DecidingGroups {
 		var boundSum, patientCount int64
@@ -166,6 +160,53 @@ func (p *Packets) validate() error {
 		}
 	}
 	return p.BindSites(p.Strata).Validate()
+}
+
+// validateTherapies returns an error unless therapies, drugs and decision_inputs describe the same rows.
+func (p *Packets) validateTherapies() error {
+	if len(p.Therapies) == 0 || len(slices.Compact(slices.Sorted(slices.Values(p.Therapies)))) != len(p.Therapies) {
+		return errors.New("therapies is empty or has a repeated name")
+	}
+	var names []string
+	var drugs [][]string
+	for _, therapy := range p.Decision.Therapies {
+		if therapy.Standing == "" {
+			return fmt.Errorf("therapy %q has no standing", therapy.Name)
+		}
+		names = append(names, therapy.Name)
+		if p.Decision.IsRegimenLevel {
+			drugs = append(drugs, append([]string{}, therapy.Drugs...))
+		} else if len(therapy.Drugs) > 0 {
+			return fmt.Errorf("therapy %q has drugs without regimen_level", therapy.Name)
+		}
+	}
+	if !slices.Equal(names, p.Therapies) || !reflect.DeepEqual(drugs, p.Drugs) {
+		return fmt.Errorf("%w: decision_inputs has other therapies or drugs than the document", evidence.ErrMismatch)
+	}
+	return nil
+}
+
+// validateStrata returns an error unless decision_inputs describes the profiles, which the answer shows.
+func (p *Packets) validateStrata() error {
+	stated := &p.Decision
+	matched := p.Strata[0].Profile
+	hasProfile := func(stated decision.Stratum, stratum Stratum) bool {
+		return stated.Role == stratum.Role && stated.Line == stratum.Profile.Line &&
+			stated.Endpoint == stratum.Profile.Endpoint
+	}
+	if stated.Endpoint != p.Profile.Endpoint || stated.HasCancerType != (matched.CancerType != "") ||
+		stated.HasFindings != (len(matched.Biomarkers) > 0) || stated.HasStage != (matched.Stage != "") ||
+		stated.IsRegimenLevel != matched.IsRegimenLevel() || stated.NotMatched == nil ||
+		!slices.EqualFunc(stated.Strata, p.Strata, hasProfile) {
+		return fmt.Errorf("%w: decision_inputs does not describe the profiles of the document", evidence.ErrMismatch)
+	}
+	for index, stratum := range stated.Strata {
+		isKnown := slices.Contains(profile.Endpoints[:], stratum.Endpoint)
+		if !isKnown || (stratum.Endpoint != stated.Endpoint) != (stratum.Role == profile.RoleOtherEndpoint) {
+			return fmt.Errorf("stratum %d of role %q cannot have endpoint %q", index, stratum.Role, stratum.Endpoint)
+		}
+	}
+	return nil
 }
 
 // DecidingGroups selects the strata with the findings, and the borrowed ones.
