@@ -29,6 +29,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Duplicate sites](duplicate-sites.md) | current |
 | [Checking method version 4 with a second implementation](verifier-version-4.md) | current |
 | [Checking method version 5 with a second implementation](verifier-version-5.md) | current |
+| [Checking method version 6 with a second implementation](verifier-version-6.md) | current |
 | [Pooling, and what to do about confounding](pooling.md) | superseded by [posterior](posterior.md) |
 | [Method version 2](method-version-2.md) | superseded by [method-version-4](method-version-4.md) |
 | [Method version 2 against the alternatives](method-comparisons.md) | superseded by [posterior](posterior.md) |

@@ -18,9 +18,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from answer_verifier.document import JsonObject, render_json
-from answer_verifier.validation import compute_std_errors
-from verify_answer import ANSWER_BUILDERS, DOCUMENT_ERRORS, list_pairs, verify_answer
+from answer_verifier.document import JsonObject
+from answer_verifier.methods import METHODS, Method
+from verify_answer import DOCUMENT_ERRORS, list_pairs, verify_answer
 
 SAMPLING_INTERVAL = 53
 COPY_SUFFIX = " (copy)"
@@ -43,32 +43,39 @@ def generate_alterations(value: Any, increments: tuple[int, ...] = (1,)) -> Iter
         yield from (value + increment for increment in increments)
 
 
-def render_without_suffix(value: JsonObject) -> bytes:
-    return render_json(value).replace(COPY_SUFFIX, "").encode()
+def list_strata(document: JsonObject) -> list[JsonObject]:
+    """Return the objects of a packets document that have the member packets."""
+    return [document, *document.get("strata", [])]
+
+
+def render_without_suffix(method: Method, value: JsonObject) -> bytes:
+    return method.render_json(value).replace(COPY_SUFFIX, "").encode()
 
 
 def repeat_first_included_site(packets_bytes: bytes) -> tuple[bytes, bytes]:
     """Return documents in which one site counts twice, with the answer recomputed from both copies of its packet."""
     document = json.loads(packets_bytes)
-    index = [site["state"] for site in document["sites"]].index("included")
+    method = METHODS[document["method_version"]]
+    index = [site["site"] for site in document["sites"]].index(document["packets"][0]["site"])
     # The builders refuse a repeated name, so the copy has COPY_SUFFIX until it is rendered.
     renamed = {"site": document["sites"][index]["site"] + COPY_SUFFIX}
     document["sites"].insert(index + 1, document["sites"][index] | renamed)
     document["packets"].insert(1, document["packets"][0] | renamed)
-    altered_bytes = render_without_suffix(document)
-    answer = ANSWER_BUILDERS[document["method_version"]](document) | {"packets_sha256": hashlib.sha256(altered_bytes).hexdigest()}
-    return render_without_suffix(answer), altered_bytes
+    altered_bytes = render_without_suffix(method, document)
+    answer = method.build_answer(document) | {"packets_sha256": hashlib.sha256(altered_bytes).hexdigest()}
+    return render_without_suffix(method, answer), altered_bytes
 
 
 def generate_tampered_pairs(answer_bytes: bytes, packets_bytes: bytes) -> Iterator[tuple[str, bytes, bytes]]:
     """Yield the kind of each alteration, with its answer and packets documents."""
     answer, document = json.loads(answer_bytes), json.loads(packets_bytes)
+    render_json = METHODS[document["method_version"]].render_json
     for altered in generate_alterations(answer):
         yield f"version {document['method_version']} answers", render_json(altered).encode(), packets_bytes
     if document["packets"]:
         yield f"version {document['method_version']} repeated sites", *repeat_first_included_site(packets_bytes)
     if answer["ranking"]:
-        for packet in document["packets"]:
+        for packet in (packet for stratum in list_strata(document) for packet in stratum["packets"]):
             packet["responders"], packet["non_responders"] = packet["non_responders"], packet["responders"]
         altered_bytes = render_json(document).encode()
         answer["packets_sha256"] = hashlib.sha256(altered_bytes).hexdigest()
@@ -103,6 +110,12 @@ def count_rejections(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
     return rejection_counts
 
 
+def list_member_names(document: JsonObject) -> list[str]:
+    """Return the names of the members of document and of its first packet, with life_table if that has one."""
+    packet = document["packets"][0] if document["packets"] else {}
+    return [*document, *packet, *(["life_table"] if any(detail[4:] for detail in packet.get("details", [])) else [])]
+
+
 def select_varied_pairs(pairs: list[tuple[Path, Path]]) -> Iterator[tuple[Path, Path]]:
     """Yield, for each method version and each member of a document or its first packet, the smallest pair that has figures and that member."""
     covered: set[tuple[int, str]] = set()
@@ -110,27 +123,50 @@ def select_varied_pairs(pairs: list[tuple[Path, Path]]) -> Iterator[tuple[Path, 
         answer = json.loads(answer_path.read_bytes())
         if answer["ranking"] or answer.get("unranked"):
             document = json.loads(packets_path.read_bytes())
-            if members := {(document["method_version"], name) for name in document | document["packets"][0]} - covered:
+            if members := {(document["method_version"], name) for name in list_member_names(document)} - covered:
                 covered |= members
                 yield answer_path, packets_path
+
+
+def update_std_errors(method: Method, stratum: JsonObject) -> JsonObject:
+    """Return a copy of a packets document, or of one of its strata, with valid std_error values."""
+    members = {"packets": [packet | {"std_error": method.compute_std_errors(packet)} for packet in stratum["packets"]]}
+    if "strata" in stratum:
+        members["strata"] = [update_std_errors(method, further) for further in stratum["strata"]]
+    return stratum | members
 
 
 def count_agreements(executable: str, paths: tuple[Path, Path]) -> Counter[str]:
     """Count the valid and the invalid alterations of a packets document, each with the answer that follows from it. Exit if the verifiers disagree."""
     original_answer, original = (json.loads(path.read_bytes()) for path in paths)
+    method = METHODS[original["method_version"]]
     counts: Counter[str] = Counter()
     for document in generate_alterations(original, increments=(-1, 1, 1000)):
         answer = original_answer
         with suppress(*DOCUMENT_ERRORS):  # The builders do not validate, so some invalid documents give no answer.
-            document["packets"] = [packet | {"std_error": compute_std_errors(packet)} for packet in document["packets"]]
-            answer = ANSWER_BUILDERS[document["method_version"]](document)
-        packets_bytes = render_json(document).encode()
-        answer_bytes = render_json(answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}).encode()
+            document = update_std_errors(method, document)
+            answer = METHODS[document["method_version"]].build_answer(document)
+        packets_bytes = method.render_json(document).encode()
+        digest = hashlib.sha256(packets_bytes).hexdigest()
+        answer_bytes = method.render_json(answer | {"packets_sha256": digest}).encode()
         verifiers = list_accepting_verifiers(executable, answer_bytes, packets_bytes)
         if len(verifiers) == 1:
             sys.exit(f"{paths[1]}: only {verifiers[0]} accepted the alteration {packets_bytes.decode()}")
         counts["valid" if verifiers else "invalid"] += 1
     return counts
+
+
+def sample_pairs(pairs: list[tuple[Path, Path]]) -> list[tuple[Path, Path]]:
+    """Return a regular sample of pairs, which has a suggestion of each method version."""
+    sample = pairs[::SAMPLING_INTERVAL]
+    covered = set()
+    for pair in [*sample, *sorted(pairs, key=lambda pair: pair[1].stat().st_size)]:
+        answer = json.loads(pair[0].read_bytes())
+        if answer["ranking"] and answer["method"]["version"] not in covered:
+            covered.add(answer["method"]["version"])
+            if pair not in sample:
+                sample.append(pair)
+    return sample
 
 
 def main() -> int:
@@ -139,12 +175,12 @@ def main() -> int:
     with ProcessPoolExecutor() as executor:
         agreement_counts = sum(executor.map(partial(count_agreements, executable), select_varied_pairs(pairs)), Counter[str]())
         print(f"altered packets with their own answers, on which the verifiers agree: {dict(agreement_counts)}")
-        rejection_counts = sum(executor.map(partial(count_rejections, executable), pairs[::SAMPLING_INTERVAL]), Counter[str]())
+        rejection_counts = sum(executor.map(partial(count_rejections, executable), sample_pairs(pairs)), Counter[str]())
     print(f"altered documents, all rejected: {dict(rejection_counts)}")
     if len(agreement_counts) != 2:
         print("expected both valid and invalid alterations of the packets", file=sys.stderr)
         return 1
-    if len(rejection_counts) != 3 * len(ANSWER_BUILDERS):
+    if len(rejection_counts) != 3 * len(METHODS):
         print("expected altered answers, altered packets and repeated sites of every method version", file=sys.stderr)
         return 1
     return 0

@@ -15,33 +15,32 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
 from pathlib import Path
 
-from answer_verifier import version1, version2
-from answer_verifier.document import JsonObject, render_json
-from answer_verifier.validation import check_document, check_notes_are_used, remove_whitespace
-from answer_verifier.version4 import answer as version4
+from answer_verifier.methods import METHODS
+from answer_verifier.validation import check_notes_are_used, remove_whitespace
 
-ANSWER_BUILDERS = {1: version1.build_answer, 2: version2.build_answer, 3: version2.build_answer, 4: version4.build_answer, 5: version4.build_answer}
 # What a malformed document can raise.
 DOCUMENT_ERRORS = (ValueError, LookupError, TypeError, AttributeError, ArithmeticError, RecursionError)
 
 
 @lru_cache(maxsize=1)  # check_tampering.py verifies many answers against one packets document.
-def recompute_answer(packets_bytes: bytes) -> JsonObject:
+def recompute_answer(packets_bytes: bytes) -> bytes:
     packets_bytes = remove_whitespace(packets_bytes)
     document = json.loads(packets_bytes)
-    if document["method_version"] not in ANSWER_BUILDERS:
-        raise ValueError(f"method_version is {document['method_version']}, expected one of {list(ANSWER_BUILDERS)}")
-    check_document(document, packets_bytes)
-    answer = ANSWER_BUILDERS[document["method_version"]](document)
+    if document["method_version"] not in METHODS:
+        raise ValueError(f"method_version is {document['method_version']}, expected one of {list(METHODS)}")
+    method = METHODS[document["method_version"]]
+    method.check_document(document, packets_bytes)
+    answer = method.build_answer(document)
     check_notes_are_used(document, answer)
-    return answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}
+    return method.render_json(answer | {"packets_sha256": hashlib.sha256(packets_bytes).hexdigest()}).encode()
 
 
 def verify_answer(answer_bytes: bytes, packets_bytes: bytes) -> None:
     """Raise ValueError, naming each member that differs, unless answer_bytes follows from packets_bytes."""
-    expected = recompute_answer(packets_bytes)
-    if remove_whitespace(answer_bytes) == render_json(expected).encode():
+    expected_bytes = recompute_answer(packets_bytes)
+    if remove_whitespace(answer_bytes) == expected_bytes:
         return
+    expected = json.loads(expected_bytes)
     actual = json.loads(answer_bytes)
     differences = [
         f"{key} is {json.dumps(actual.get(key))}, expected {json.dumps(expected.get(key))}"

@@ -1,4 +1,4 @@
-"""The section "Valid documents" of method-5.md, which holds for every method version."""
+"""The section "Valid documents" of method-5.md, which holds for the method versions up to 5."""
 
 import json
 import re
@@ -101,6 +101,19 @@ def check_packet(packet: JsonObject, therapy_count: int) -> None:
         raise ValueError(f"std_error is {packet['std_error']}, expected {expected}")
 
 
+def check_rules_version(document: JsonObject) -> None:
+    match = re.fullmatch(r"([0-9]+)(\+[0-9a-f]{16})?", document["rules_version"])
+    is_possible = match is not None and (document["method_version"] < 5 or int(match[1]) >= FIRST_VERSION_5_RULES)
+    message = f"rules_version {document['rules_version']!r} is impossible under method {document['method_version']}"
+    require_condition(is_possible, message)
+
+
+def check_created_at(document: JsonObject) -> None:
+    created_at = document["created_at"]
+    rendered = format_time(datetime.strptime(created_at, "%Y-%m-%dT%H:%M:%SZ"))
+    require_condition(rendered == created_at, f"created_at {created_at} lacks leading zeros")
+
+
 def check_guidance(document: JsonObject) -> None:
     therapies = document["therapies"]
     require_condition(len(therapies) <= 64, f"therapies has {len(therapies)} items, expected at most 64")
@@ -111,9 +124,7 @@ def check_guidance(document: JsonObject) -> None:
     for name in ("excluded_therapies", "targeted_therapies", "off_target_therapies"):
         require_condition(is_subsequence(document.get(name, []), therapies), f"{name} does not list therapies in their order")
     if "rules_version" in document:
-        match = re.fullmatch(r"([0-9]+)(\+[0-9a-f]{16})?", document["rules_version"])
-        is_possible = match is not None and (document["method_version"] < 5 or int(match[1]) >= FIRST_VERSION_5_RULES)
-        require_condition(is_possible, f"rules_version {document['rules_version']!r} is impossible under method_version {document['method_version']}")
+        check_rules_version(document)
 
 
 def check_notes_are_used(document: JsonObject, answer: JsonObject) -> None:
@@ -128,8 +139,7 @@ def check_document(document: JsonObject, packets_bytes: bytes) -> None:
     """Raise ValueError unless document, as parsed from packets_bytes, is valid. The answer builders check the order of the sites, and withheld."""
     check_layout(document)
     require_condition(render_json(document).encode() == packets_bytes, "the packets document has a repeated member, or another encoding of a value")
-    created_at = document["created_at"]
-    require_condition(format_time(datetime.strptime(created_at, "%Y-%m-%dT%H:%M:%SZ")) == created_at, f"created_at {created_at} lacks leading zeros")
+    check_created_at(document)
     check_guidance(document)
     for packet in document["packets"]:
         try:

@@ -40,6 +40,8 @@ type Shape struct {
 	NoiseVariance int32
 	// IsConfounded sends therapy 0 to the sites with good outcomes and therapy 1 to the others.
 	IsConfounded bool
+	// PercentRates replaces the drawn success rates of the first therapies, so that several draws can share them.
+	PercentRates []int
 }
 
 // DrawShape returns a shape, from an empty network to 400 sites.
@@ -71,6 +73,7 @@ func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
 		percentRates[index] = choose(random, random.IntN(40), random.IntN(101))
 		inputs.Therapies = append(inputs.Therapies, eligibility.Therapy{Name: fmt.Sprint("therapy_", index)})
 	}
+	copy(percentRates, shape.PercentRates)
 	inputs.Therapies[len(percentRates)*2/3].TargetGenes = []string{"ALK"}
 	inputs.Therapies[0].TargetGenes = []string{"EGFR"}
 	inputs.Therapies[len(percentRates)/2].Prerequisites = []profile.Biomarker{{Gene: "ER", Variant: "positive"}}

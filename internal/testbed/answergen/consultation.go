@@ -22,7 +22,17 @@ var patients = []profile.Profile{
 // DrawConsultation returns the valid inputs of the consultation with the given index in the sequence of seed.
 // Its strata and therapies are those of the built-in definition, and its packets are drawn.
 func DrawConsultation(seed uint64, index int) *answer.Inputs {
-	random, network := rand.New(rand.NewPCG(seed, uint64(index))), definition.DefaultDefinition()
+	return drawConsultation(rand.New(rand.NewPCG(seed, uint64(index))), func(random *rand.Rand) Shape {
+		shape := DrawShape(random)
+		shape.SiteCount = min(shape.SiteCount, choose(random, 30, 60, 600)) * choose(random, 1, 1, 1, 1, 1, 1, 2)
+		shape.TherapyCount = evidence.MaxTherapyCount
+		return shape
+	})
+}
+
+// drawConsultation keeps at most the first TherapyCount rows of the definition, where drawShape gives that number.
+func drawConsultation(random *rand.Rand, drawShape func(*rand.Rand) Shape) *answer.Inputs {
+	network := definition.DefaultDefinition()
 	patient := choose(random, patients...)
 	patient.Endpoint = choose(random, profile.Endpoints[:]...)
 	patient.TherapyLevel = choose(random, "", profile.LevelRegimen, profile.LevelRegimen)
@@ -35,9 +45,9 @@ func DrawConsultation(seed uint64, index int) *answer.Inputs {
 	patient, strata := network.PlanConsultation(canonical)
 	strata = definition.AddOtherEndpoints(strata, profile.Endpoints[random.IntN(len(profile.Endpoints)):])
 
-	shape := DrawShape(random)
-	shape.SiteCount = min(shape.SiteCount, choose(random, 30, 60, 600)) * choose(random, 1, 1, 1, 1, 1, 1, 2)
+	shape := drawShape(random)
 	rows := network.ListAssessedRows(strata[0].Profile)
+	rows = rows[:min(len(rows), shape.TherapyCount)]
 	shape.TherapyCount = len(rows)
 	inputs := DrawInputs(random, shape)
 	inputs.Requester = "north/clinician"

@@ -117,7 +117,7 @@ func WriteDocuments(directory string, seed uint64, count int) error {
 		return err
 	}
 	for index := range count {
-		for methodVersion := 1; methodVersion <= answer.MethodVersion; methodVersion++ {
+		for methodVersion := 1; methodVersion <= answer.MethodVersion6; methodVersion++ {
 			answerJSON, packetsJSON := drawDocuments(methodVersion, seed, index)
 			prefix := filepath.Join(directory, fmt.Sprintf("v%d-%04d", methodVersion, index))
 			if err := errors.Join(os.WriteFile(prefix+".answer.json", answerJSON, 0o600), os.WriteFile(prefix+".packets.json", packetsJSON, 0o600)); err != nil {
@@ -131,6 +131,10 @@ func WriteDocuments(directory string, seed uint64, count int) error {
 func drawDocuments(methodVersion int, seed uint64, index int) (answerJSON, packetsJSON []byte) {
 	if methodVersion == answer.MethodVersion1 {
 		return DrawVersion1Documents(seed, index, index%3)
+	}
+	if methodVersion == answer.MethodVersion6 {
+		record := drawVersion6Record(seed, index)
+		return record.RenderAnswer(), record.RenderPackets()
 	}
 	record := drawRecord(methodVersion, seed, index, otherDefinitionRules)
 	return record.AnswerJSON(), record.PacketsJSON()

@@ -201,9 +201,8 @@ func markUnpaidSections(sites []evidence.SiteResult) {
 	}
 }
 
-func drawPartnersAndBlocks(random *rand.Rand, inputs *answer.Inputs) {
-	therapyCount := len(inputs.Therapies)
-	// partnerPercents[therapy][partner] is the share of the combined courses of therapy that include partner.
+// drawPartnerPercents returns, by therapy and partner, the share of the therapy's combined courses with that partner.
+func drawPartnerPercents(random *rand.Rand, therapyCount int) [][]int32 {
 	partnerPercents := make([][]int32, therapyCount)
 	maxPercent := choose[int32](random, 45, 100, 100)
 	// Therapy 0 can be the partner of all others, which are not partners of each other. No correlation matrix has that pattern.
@@ -217,6 +216,11 @@ func drawPartnersAndBlocks(random *rand.Rand, inputs *answer.Inputs) {
 			partnerPercents[0][therapy], partnerPercents[therapy][0] = 100, 100
 		}
 	}
+	return partnerPercents
+}
+
+func drawPartnersAndBlocks(random *rand.Rand, inputs *answer.Inputs) {
+	partnerPercents := drawPartnerPercents(random, len(inputs.Therapies))
 	blockPercent := choose(random, 0, 50, 100)
 	for _, packet := range evidence.ListPackets(inputs.Sites) {
 		packet.Partners = listPartners(packet, partnerPercents)
