@@ -206,7 +206,7 @@ func newConsultationRecord(inputs *Inputs, decided *Decision, closedBy string) *
 		QueryID: inputs.QueryID, MethodVersion: MethodVersion6, Hospital: inputs.Hospital, CreatedAt: inputs.CreatedAt,
 		ClosedBy: closedBy, Warnings: decided.Warnings, Requester: inputs.Requester, RequestDigest: inputs.RequestDigest,
 	}
-	table := inputs.getSiteTable().consultations()
+	table := inputs.getSiteTable().getConsultationTable()
 	rendered := document.NewRecord(submission, inputs.Profile, decided.guidance, inputs.Strata, table, *decided.members)
 	listed := *inputs
 	listed.MethodVersion = MethodVersion6

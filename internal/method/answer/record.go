@@ -67,7 +67,7 @@ func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) froze
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
 			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
-		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.getSiteTable().queries(),
+		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.getSiteTable().getQueryTable(),
 		Requester: inputs.Requester, RequestDigest: inputs.RequestDigest,
 		Warnings: convertItems(warnings, func(w profile.Warning) frozen.Warning { return frozen.Warning(w) }),
 	}

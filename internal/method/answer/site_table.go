@@ -9,17 +9,26 @@ import (
 )
 
 // SiteTable holds the rendered names of the sites. The answers of one roster share it.
+// Each form is rendered at its first use.
 type SiteTable struct {
-	queries       func() *frozen.SiteTable
-	consultations func() *document.SiteTable
+	sites []evidence.SiteResult
+
+	queryOnce, consultationOnce sync.Once
+	queryTable                  *frozen.SiteTable
+	consultationTable           *document.SiteTable
 }
 
 // NewSiteTable returns the table of sites, whose names, regions and import times must not change. It ignores their replies.
-func NewSiteTable(sites []evidence.SiteResult) *SiteTable {
-	return &SiteTable{
-		queries:       sync.OnceValue(func() *frozen.SiteTable { return frozen.NewSiteTable(sites) }),
-		consultations: sync.OnceValue(func() *document.SiteTable { return document.NewSiteTable(sites) }),
-	}
+func NewSiteTable(sites []evidence.SiteResult) *SiteTable { return &SiteTable{sites: sites} }
+
+func (t *SiteTable) getQueryTable() *frozen.SiteTable {
+	t.queryOnce.Do(func() { t.queryTable = frozen.NewSiteTable(t.sites) })
+	return t.queryTable
+}
+
+func (t *SiteTable) getConsultationTable() *document.SiteTable {
+	t.consultationOnce.Do(func() { t.consultationTable = document.NewSiteTable(t.sites) })
+	return t.consultationTable
 }
 
 func (inputs *Inputs) getSiteTable() *SiteTable {
