@@ -149,6 +149,7 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [Where the time of a consultation goes](consultation-time.md) | current |
 | [What an idle network spends](idle-network.md) | current |
 | [Benchmark conditions](benchmark-conditions.md) | current |
 | [From 2,000 to 5,000 queries a second on 32 cores](capacity.md) | current |
@@ -231,6 +232,9 @@ A decision is *current* if the code still follows it, although a later entry may
 
 | decision | status |
 |---|---|
+| [An independent check of the page](page-check.md) | current |
+| [A check of the importers with known counts](import-check.md) | current |
+| [A check of consultations against their promises](consultation-check.md) | current |
 | [Running hundreds of nodes on one machine](local-cluster.md) | current |
 | [A seeded simulation of the whole cluster](cluster-simulation.md) | current |
 | [Failing each file operation of a site](file-faults.md) | current |
